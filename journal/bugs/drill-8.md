@@ -18,6 +18,8 @@ Three seeds were too few. 0.7.0 had one miss in all their 12 runs, and a change 
 
 The cost: for some seconds after stalls, a client sees no `Accepted` for a message with up to 305 ms to spare, groups need not leave room for it, and a payload that is logged in pieces can be refused.
 
+Those misses have since been traced, and that test passes ([keeping the plan](../keeping-the-plan.md#a-node-that-loses-its-core)). The script also has loss and late reports.
+
 Test, expected to fail: `testing/bugs/run.py drill-8`.
 
 With 20% loss and no load, 12 shards had 63 takeovers in 30 s, and a deposed home rests for up to 16 s. One seed of `where_commits_halt_the_log_is_kept_short_for_stops` so never had all shards at home at once, and never began. At such loss a simulated drill now starts once each shard has one leader. The takeovers were not looked into.

@@ -1,6 +1,6 @@
 # waiters-6: one very slow stop handler still gets its neighbours' stops refused
 
-Status: partly fixed
+Status: fixed
 
 Found by an outside test of the fixes for load (a model), on real processes. One crane's stop had been taking 14 to 17 ms. Up to all 63 other stops of a zone stop of 20 ms were refused.
 
@@ -16,4 +16,10 @@ Fix: a safety handler that has been over its budget by more than 0.1 ms is *slow
 
 Tests: `slow_stops` in `crates/tidegate/tests/turns`, with one slow handler, with 3 to 40 whose times add up, and with stops that arrive meanwhile. All three fail without the fix.
 
-Cost: a stop whose handler has been taking longer than its deadline is now tried, and may miss, where it was refused at once. A handler that *declares* most of the deadline still reserves that.
+Cost: a stop whose handler has been taking longer than its deadline is now tried, and may miss, where it was refused at once.
+
+## Handlers that declare it
+
+A safety handler with a budget of over 2.5 ms was booked in full, so its neighbours' stops had to wait for it or were refused. Up to four such stops of a shard now run on threads of their own, and are booked only for their start ([`dear_stops.rs`](../../../crates/proto/src/leader/schedule/dear_stops.rs)). A later stop for the same actor is accepted only if it can wait for that turn. A fifth at the same time is booked in full, as before.
+
+Tests: `slow_stops::handlers_that_declare_most_of_the_deadline_cost_their_zone_no_stop`, with one, two and four handlers of 16 ms in a stop of 20, and the one after it.

@@ -1,19 +1,16 @@
 //! Keeps a turn that fails from undoing its actor's other turns in the batch.
 //!
 //! A failure may leave the state half changed, and the state is saved only after the actor's last turn. To run the
-//! others again takes time that no plan has. So once a handler has failed, a small state is also saved before each of
-//! its turns, and a further failure only goes back to that.
+//! others again takes time that no plan has. So once a handler has failed, the state is also saved before each of its
+//! turns, and a further failure only goes back to that. [The leader](crate::leader) says for how long, and books it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use super::{Batch, BatchActor, Cause, TurnEnd, guarded};
-use crate::{Kind, Part, Span};
+use super::{Batch, BatchActor, LARGE_STATE_BYTES, TurnEnd, guarded};
+use crate::{Kind, Part};
 
-/// What saving a byte of a small state takes, at most.
-const BYTE_SAVED: Span = Span(3);
-/// Of the eighth that every plan adds to a turn, half may go to that save. This many bytes are always worth it.
-const SAVE_ONE_IN: i64 = 16;
-const BYTES_ALWAYS: usize = 128;
+/// About what the log takes for an effect, or for a turn's outcome, beyond its payload.
+const LOGGED_BYTES: usize = 128;
 
 /// An actor as it was before a turn.
 pub(super) struct Savepoint {
@@ -26,23 +23,23 @@ pub(super) struct Savepoint {
 }
 
 impl Batch {
-    /// The kind of this turn, if it is an ordinary message whose actor can be saved in a small part of its time.
-    fn cheap_to_undo(&self, at: usize, planned: Span) -> Option<Kind> {
-        let (turn, actor) = (&self.turns[at], &self.actors[self.turns[at].batch_actor]);
-        let saving = BYTE_SAVED * actor.saved.len().saturating_sub(BYTES_ALWAYS) as i64;
-        let is_cheap = self.part == Part::Body
-            && self.redone.is_empty()
-            && matches!(turn.cause, Cause::Message { .. })
-            && saving <= planned / self.turns.len() as i64 / SAVE_ONE_IN
-            // A failure cannot be logged with turns that go in pieces.
-            && actor.sent_bytes <= self.piece_pace.unit_bytes / 2;
-        turn.cause.kind().filter(|_| is_cheap)
+    /// The kind of this turn, if it is an ordinary one that a savepoint can undo. All reports have one kind.
+    fn undoable(&self, at: usize) -> Option<Kind> {
+        let kind = self.turns[at].cause.kind().unwrap_or(Kind(0));
+        (self.part == Part::Body && self.redone.is_empty()).then_some(kind)
     }
 
     #[cold]
-    pub(super) fn savepoint(&self, at: usize, planned: Span) -> Option<Savepoint> {
-        let (kind, actor) = (self.cheap_to_undo(at, planned)?, &self.actors[self.turns[at].batch_actor]);
-        if actor.spoiled || actor.closed || !self.failing.as_ref()?.contains(&(actor.actor_type, kind)) {
+    pub(super) fn savepoint(&mut self, at: usize) -> Option<Savepoint> {
+        let (kind, actor) = (self.undoable(at)?, &mut self.actors[self.turns[at].batch_actor]);
+        let is_failing = self.failing.as_ref()?.contains(&(actor.actor_type, kind));
+        if actor.spoiled || !is_failing || actor.saved.len() > LARGE_STATE_BYTES && !actor.is_wary {
+            return None;
+        }
+        // A failure cannot be logged with turns that go in pieces, so the rest wait for the next batch.
+        let logged = actor.sent_bytes + (self.effects.len() + at) * LOGGED_BYTES;
+        actor.closed |= actor.ran && logged > self.piece_pace.unit_bytes * 3 / 4;
+        if actor.closed {
             return None;
         }
         let mut state = None;
@@ -50,28 +47,27 @@ impl Batch {
             let (live, bytes) = (actor.live.as_ref()?, state.insert(Vec::new()));
             guarded(|| live.save_after(&actor.saved, bytes)).ok()?;
         }
-        let &BatchActor { tickets, ref timers, sent_bytes, .. } = actor;
+        let BatchActor { tickets, ref timers, sent_bytes, .. } = *actor;
         Some(Savepoint { state, tickets, timers: timers.len(), sent_bytes, effects: self.effects.len() })
     }
 
     /// For the turn just run.
     #[cold]
-    pub(super) fn contain_failure(
-        &mut self,
-        at: usize,
-        planned: Span,
-        follows_others: bool,
-        savepoint: Option<Savepoint>,
-    ) {
+    pub(super) fn contain_failure(&mut self, at: usize, follows_others: bool, savepoint: Option<Savepoint>) {
         let batch_actor = self.turns[at].batch_actor;
         if !self.actors[batch_actor].ran {
             // Its state could not be loaded.
             return;
         }
-        self.actors[batch_actor].failed_kind = self.cheap_to_undo(at, planned);
+        self.actors[batch_actor].failed_kind = self.undoable(at);
         let is_undone = savepoint.and_then(|it| self.go_back(batch_actor, it)).is_some();
+        let is_message = self.turns[at].cause.sender().is_some();
         match &mut self.turns[at].end {
             _ if !follows_others => {}
+            // Only a message's failure can be logged with the turns that it saw. Any other is tried again after them.
+            end if is_undone && !is_message => {
+                (*end, self.actors[batch_actor].closed) = (TurnEnd::NotRun, true)
+            }
             TurnEnd::Failed(error) if is_undone => {
                 self.turns[at].end = TurnEnd::FailedAfterOthers(std::mem::take(error))
             }

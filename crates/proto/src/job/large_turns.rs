@@ -4,7 +4,7 @@
 //! can hear no report. A send that cannot outlast that is refused straight after the turn, and never logged.
 
 use super::{Batch, Cause, PlannedTurn};
-use crate::{Clock, Instant, Letter, Part, Reason, Span, program::Effect};
+use crate::{Clock, Instant, Letter, Part, Priority, Reason, Span, program::Effect};
 
 /// A turn that takes longer than this to log shares no job with its actor's messages that have less than that left.
 const LOGGED_IN_COMPANY: Span = Span::millis(2);
@@ -18,6 +18,8 @@ pub(crate) struct PiecePace {
     pub per_kib: Span,
     /// Of the turns that are ahead.
     pub queued_bytes: usize,
+    /// Set if those have long been waiting. Large sends of low priority are then refused, with this advice.
+    pub retry_after: Option<Span>,
 }
 
 impl PiecePace {
@@ -70,22 +72,30 @@ impl Batch {
         let mut refused = Vec::new();
         for (size, sent) in sends {
             let takes = self.piece_pace.takes(bytes);
-            if let Effect::Send { letter, terms, .. } = &self.effects[sent]
-                && terms.priority != crate::Priority::Safety
-                && terms.deadline - terms.backdate < takes
-                && !self.is_kept_answer(at, letter)
-            {
-                refused.push((sent, (takes + terms.backdate).rounded_up()));
-                bytes -= size;
-            }
+            let Effect::Send { letter, terms, .. } = &self.effects[sent] else { continue };
+            let is_reply = self.turns[at].cause.sender() == Some(letter.to);
+            let reason = match self.piece_pace.retry_after {
+                _ if terms.priority == Priority::Safety || self.is_kept_answer(at, letter) => continue,
+                _ if terms.deadline - terms.backdate < takes => {
+                    Reason::DeadlineTooShort { shortest: (takes + terms.backdate).rounded_up() }
+                }
+                Some(retry_after)
+                    if takes > Span::ZERO && terms.priority > Priority::Control && !is_reply =>
+                {
+                    Reason::Overloaded { retry_after }
+                }
+                _ => continue,
+            };
+            refused.push((sent, reason));
+            bytes -= size;
         }
-        refused.sort_unstable();
+        refused.sort_unstable_by_key(|&(sent, _)| sent);
         if !refused.is_empty() {
             // Saving a large state takes time too.
             *now = clock.now();
         }
-        for &(sent, shortest) in &refused {
-            self.refuse_in_job(at, sent, Reason::DeadlineTooShort { shortest }, clock, now);
+        for (sent, reason) in &refused {
+            self.refuse_in_job(at, *sent, reason.clone(), clock, now);
         }
         !refused.is_empty()
     }

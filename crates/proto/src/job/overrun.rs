@@ -21,6 +21,7 @@ pub struct Overrun(Arc<Shared>);
 struct Shared {
     allowed: Span,
     stall: Span,
+    has_begun: AtomicBool,
     is_seen: AtomicBool,
     is_proven: AtomicBool,
 }
@@ -28,7 +29,17 @@ struct Shared {
 impl Overrun {
     /// `stall` is the longest that the process's threads have lately been kept from running.
     pub fn after(allowed: Span, stall: Span) -> Self {
-        Self(Arc::new(Shared { allowed, stall, is_seen: false.into(), is_proven: false.into() }))
+        let (has_begun, is_seen, is_proven) = Default::default();
+        Self(Arc::new(Shared { allowed, stall, has_begun, is_seen, is_proven }))
+    }
+
+    /// The job has a thread, and that has a core.
+    pub(crate) fn begin(&self) {
+        self.0.has_begun.store(true, Relaxed);
+    }
+
+    pub(crate) fn has_begun(&self) -> bool {
+        self.0.has_begun.load(Relaxed)
     }
 
     /// How long the job may take by its own doing.

@@ -34,6 +34,9 @@ const IN_FLIGHT_BYTES: usize = 768 << 10;
 const RESERVED_PIECES: [usize; 2] = [3, 11];
 /// Most large turns are whole within a step or two. To undo one sooner would free nothing, and cost its time again.
 const SMALL_TURNS_LOGGED_IN: Span = Span::millis(1);
+/// Large turns are jammed once the first has waited this long, or more than so many wait.
+const JAMMED_AFTER: Span = Span::millis(10);
+const JAMMED_TURNS: usize = 3;
 /// For this long after a piece, a follower that lags is taken to lag by pieces.
 const PIECES_LINGER: Span = Span::secs(1);
 
@@ -141,6 +144,16 @@ impl Staging {
     /// What is left to log of large turns.
     pub(super) fn turn_bytes(&self) -> usize {
         self.turns.iter().map(Staged::bytes_left).sum()
+    }
+
+    /// Set while large turns queue on a node that is behind. Each more would keep its actor from its accepted messages
+    /// and its reports for as long as all of them take.
+    #[inline]
+    pub(super) fn retry_after(&self, cx: &Context<'_>) -> Option<Span> {
+        let (first, net) = (self.turns.front()?, &*cx.host.net);
+        let is_jammed = (cx.now.upper - first.holds.since > JAMMED_AFTER || self.turns.len() > JAMMED_TURNS)
+            && net.load.slip().is_some();
+        (is_jammed && self.turns.len() > 1).then(|| net.cluster.settings.retry_after())
     }
 
     /// The changes of the turns that are being logged.

@@ -79,7 +79,7 @@ fn an_unread_reply_expires_without_a_look_at_all_the_others() {
 }
 
 /// The bulk groups have a release, so that none can run ahead of its booking, as on a node that is kept busy.
-pub(crate) fn beside_booked_bulk() -> (Lab, Flooder) {
+fn beside_booked_bulk() -> (Lab, Flooder) {
     let mut lab = Lab::new(1, |_| {});
     let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
     for round in 0..400 {
@@ -106,6 +106,35 @@ fn a_flood_of_bulk_groups_leaves_gaps_for_control_groups() {
         (10, 0),
         "strain-11"
     );
+}
+
+#[test]
+fn a_flood_of_bulk_groups_leaves_room_for_a_long_control_group() {
+    let (mut lab, urgent) = beside_booked_bulk();
+    let mut send_to = |first| {
+        let members = [first, carrier(1, 0)].map(|to| lab.work(to, ms(40), ms(40)));
+        urgent.send(&mut lab, 0, members.into(), Together::Atomic, window(2_700, 3_400))
+    };
+    let tickets = [send_to(carrier(2, 0)), send_to(carrier(0, 0))];
+    lab.run_for(Span::secs(5));
+    assert_eq!(urgent.delivered(&lab, tickets[0]), 2);
+    assert_eq!(urgent.delivered(&lab, tickets[1]), 2, "strain-11");
+}
+
+#[test]
+fn no_new_bulk_group_is_taken_while_a_control_group_finds_no_room() {
+    let (mut lab, urgent) = beside_booked_bulk();
+    let late = Flooder::new(&mut lab);
+    let members = [carrier(0, 0), carrier(1, 0)].map(|to| lab.work(to, ms(150), ms(150)));
+    urgent.send(&mut lab, 0, members.into(), Together::Atomic, window(2_700, 3_400));
+    for wait in [100, 5_000] {
+        lab.run_for(ms(wait));
+        send_group(&mut lab, &late, planner(2, 0), terms(Priority::Bulk, 9_000));
+    }
+    lab.run_for(Span::secs(1));
+    let is_refused = |it: &Report| matches!(it.outcome, Outcome::Refused(_));
+    assert_eq!((late.count(&lab, is_refused), late.count(&lab, is_delivered)), (2, 2));
+    assert_eq!(urgent.count(&lab, is_delivered), 2);
 }
 
 /// A planner of node 0 replies to one of node 3, while this node is short of processor time.

@@ -7,7 +7,7 @@ use std::sync::{
 
 use tidegate_proto::*;
 
-use crate::{lab::*, puppet::*};
+use crate::{lab::*, puppet::*, slices::Flooder};
 
 const FOR_GOOD: Span = Span::secs(36_000);
 
@@ -33,6 +33,34 @@ fn an_actor_whose_turns_hang_is_paused_openly_and_runs_again() {
         let sent = lab.send_note(actor, control(100));
         lab.expect_delivered(&sent);
     });
+}
+
+#[test]
+fn a_pause_for_hangs_makes_no_accepted_message_miss() {
+    let (mut lab, actor) = (Lab::new(1, |_| {}), carrier(0, 2));
+    let other = Flooder::new(&mut lab);
+    let accepted = lab.send_note(actor, window(800, 1_000));
+    lab.await_acceptance(&accepted);
+    for _ in 0..3 {
+        let hung = lab.work(actor, Span::micros(20), Span::secs(36_000));
+        other.send(&mut lab, 0, vec![hung], Together::Independent, control(100));
+        lab.run_for(ms(150));
+    }
+    let outcome = lab.outcome(&accepted);
+    assert!(matches!(outcome, Outcome::Delivered(_)), "turns-9: {outcome:?}");
+}
+
+#[test]
+fn a_backlog_of_turns_that_hang_takes_few_threads_whoever_has_sent_it() {
+    let (mut lab, begun) = (Lab::new(1, |_| {}), Arc::new(AtomicUsize::new(0)));
+    let senders = Vec::from_iter((0..12).map(|_| Flooder::new(&mut lab)));
+    for (at, sender) in (0..).zip(&senders) {
+        let (hung, begun) = (lab.note(carrier(0, 2)), begun.clone());
+        lab.script(&hung, move |turn, _| (_ = begun.fetch_add(1, Relaxed), turn.clock().spend(FOR_GOOD)).1);
+        sender.send(&mut lab, 0, vec![hung], Together::Independent, window(100 + 100 * at, 150 + 100 * at));
+    }
+    lab.run_for(Span::secs(3));
+    assert_eq!(begun.load(Relaxed), 6);
 }
 
 #[test]

@@ -21,7 +21,10 @@ struct Add(u64);
 struct Added(u64);
 #[derive(Serialize, Deserialize)]
 struct Weigh(usize);
-messages!(Weigh = "weigh", Add = "add", Added = "added");
+/// Sets a timer that fails, every so many microseconds for 100 ms.
+#[derive(Serialize, Deserialize)]
+struct Wind(u64);
+messages!(Wind = "wind", Weigh = "weigh", Add = "add", Added = "added");
 
 #[derive(Clone, Default)]
 struct Runs(Arc<AtomicU64>);
@@ -58,6 +61,16 @@ impl Handle<Added> for Till {
     }
 }
 
+impl Handle<Wind> for Till {
+    const BUDGET: Duration = micros(200);
+    fn handle(&mut self, Wind(every): Wind, cx: &mut Context<Self>) -> Handled {
+        (1..100_000 / every).for_each(|at| {
+            cx.set_timer(Timer::after(millis(30) + micros(at * every)).key(at as u32), &Add(3))
+        });
+        Ok(())
+    }
+}
+
 impl Handle<Weigh> for Till {
     const BUDGET: Duration = micros(5);
     fn handle(&mut self, Weigh(bytes): Weigh, _: &mut Context<Self>) -> Handled {
@@ -68,7 +81,7 @@ impl Handle<Weigh> for Till {
 
 fn start(runs: &Runs) -> Simulation {
     let till = ActorDef::<Till>::default().handles::<Add>().handles::<Added>().handles::<Weigh>();
-    let app = App::new().actor(till).provide(runs.clone());
+    let app = App::new().actor(till.handles::<Wind>()).provide(runs.clone());
     let mut sim = Simulation::new(&app, "actors = [{ type = 'till', count = 3 }]", "").unwrap();
     sim.run_for(secs(1));
     sim
@@ -125,8 +138,29 @@ fn expired_with(bytes: usize, tenth: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "streams-2")]
 fn errors_of_a_handler_that_sends_make_no_other_accepted_message_miss() {
     assert_eq!([expired_with(3_000, 0), expired_with(0, 0)], [0, 0]);
     assert_eq!([expired_with(3_000, 3), expired_with(0, 3)], [0, 0], "streams-2");
+}
+
+#[test]
+fn nor_do_errors_beside_a_large_state() {
+    assert_eq!([expired_with(5_000, 3), expired_with(30_000, 3)], [0, 0]);
+}
+
+#[test]
+fn timers_that_fail_make_few_other_turns_run_again() {
+    let runs = Runs::default();
+    let mut sim = start(&runs);
+    let till = sim.find::<Till>("till/0");
+    assert!(sim.deliver(till, &Wind(2_000), Terms::control(secs(1))).is_delivered());
+    let mut tickets = Vec::new();
+    for _ in 0..5_000 {
+        tickets.push(sim.send(till, &Add(0), Terms::control(millis(60))));
+        sim.run_for(micros(24));
+    }
+    let outcomes = Vec::from_iter(tickets.into_iter().map(|it| sim.outcome(it).outcome));
+    assert!(!outcomes.contains(&Outcome::Missed(Reason::Expired)));
+    let delivered = outcomes.iter().filter(|it| matches!(it, Outcome::Delivered(_))).count() as u64;
+    assert!(runs.0.load(Relaxed) < delivered + 500, "{} runs for {delivered}", runs.0.load(Relaxed));
 }

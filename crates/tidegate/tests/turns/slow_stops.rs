@@ -11,7 +11,10 @@ struct Crane;
 struct Stop(u64);
 #[derive(Serialize, Deserialize)]
 struct Check;
-messages!(Stop = "stop", Check = "check");
+/// A gantry declares and takes 16 ms for it, and a crane 0.1.
+#[derive(Serialize, Deserialize)]
+struct Halt;
+messages!(Stop = "stop", Check = "check", Halt = "halt");
 
 impl Actor for Crane {
     const NAME: &str = "crane";
@@ -30,6 +33,30 @@ impl HandleSafety<Check> for Crane {
     const BUDGET: Duration = millis(1);
     fn handle((): &mut (), _: Check, cx: &mut SafetyContext) -> Handled {
         cx.spend(millis(1));
+        Ok(())
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Gantry;
+
+impl Actor for Gantry {
+    const NAME: &str = "gantry";
+    type Latch = ();
+}
+
+impl HandleSafety<Halt> for Gantry {
+    const BUDGET: Duration = millis(16);
+    fn handle((): &mut (), _: Halt, cx: &mut SafetyContext) -> Handled {
+        cx.spend(millis(16));
+        Ok(())
+    }
+}
+
+impl HandleSafety<Halt> for Crane {
+    const BUDGET: Duration = micros(100);
+    fn handle((): &mut (), _: Halt, cx: &mut SafetyContext) -> Handled {
+        cx.spend(micros(100));
         Ok(())
     }
 }
@@ -102,4 +129,51 @@ fn a_slow_stop_does_not_miss_behind_safety_messages_that_are_due_later() {
         let report = sim.deliver(sim.find::<Crane>("crane/0"), &Stop(work), Terms::safety(millis(20)));
         assert!(report.is_delivered(), "{work} µs beside {others}: {report:?}");
     }
+}
+
+fn zone_with_gantries(count: usize) -> Simulation {
+    let entries = format!(
+        "actors = [
+            {{ type = 'gantry', count = {count}, equipment = true, node = 'node-0' }},
+            {{ type = 'crane', count = 60, equipment = true, node = 'node-0' }},
+        ]
+        set = [{{ name = 'quay', members = ['gantry', 'crane'] }}]"
+    );
+    let gantry = ActorDef::<Gantry>::default().handles_safety::<Halt>();
+    let app = App::new().actor(gantry).actor(ActorDef::<Crane>::default().handles_safety::<Halt>());
+    let mut sim = Simulation::new(&app, &entries, "").unwrap();
+    sim.run_for(secs(1));
+    sim
+}
+
+#[test]
+fn handlers_that_declare_most_of_the_deadline_cost_their_zone_no_stop() {
+    for count in [1, 2, 4] {
+        let mut sim = zone_with_gantries(count);
+        for _ in 0..5 {
+            let reports = sim.broadcast(sim.set("quay"), &Halt, Terms::safety(millis(20)));
+            assert_eq!(reports.iter().filter(|it| it.is_delivered()).count(), 60 + count, "{reports:?}");
+            sim.run_for(millis(33));
+        }
+    }
+}
+
+#[test]
+fn a_stop_behind_such_a_handler_s_turn_is_not_accepted_and_then_missed() {
+    let mut sim = zone_with_gantries(1);
+    let gantry = sim.find::<Gantry>("gantry/0");
+    let tickets = [20, 20, 60].map(|within| sim.send(gantry, &Halt, Terms::safety(millis(within))));
+    let outcomes = tickets.map(|it| sim.outcome(it).outcome);
+    assert!(
+        matches!(outcomes, [Outcome::Delivered(_), Outcome::Refused(_), Outcome::Delivered(_)]),
+        "{outcomes:?}"
+    );
+}
+
+/// Their handlers take 10.2 ms together, and a job for each would add 4.
+#[test]
+fn a_zone_of_slightly_slow_handlers_takes_little_more_than_those_do() {
+    let mut sim = zone_after(64, 20, 160);
+    let reports = sim.broadcast(sim.set("quay"), &Stop(160), Terms::safety(millis(12)));
+    assert_eq!(reports.iter().filter(|it| it.is_delivered()).count(), 64, "{reports:?}");
 }

@@ -49,9 +49,7 @@ fn handlers_and_the_runtime_share_the_cores_with_other_threads() {
     assert_eq!(percent_on_time(&apart), 100, "{apart}");
 }
 
-/// A known issue. A node promises less after each stall, but a few of 10,000 still miss in about half of the seeds.
 #[test]
-#[should_panic(expected = "drill-8")]
 fn a_node_that_keeps_losing_its_core_accepts_nothing_that_then_misses() {
     let runs: Vec<_> = (0..12).flat_map(|seed| [1, 2, 4, 8].map(|loops| (seed, loops))).collect();
     let misses_of = |(seed, busy_loops)| {

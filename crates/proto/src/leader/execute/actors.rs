@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::{Draft, Executor};
+use super::{Draft, Executor, hangs::Hung};
 use crate::{
     Instant, Kind, Live, Part,
     leader::{
@@ -37,19 +37,21 @@ pub(super) struct Occupancy {
     pub passer: Option<u64>,
     /// This many more turns run one to a job, to find one that hangs.
     pub suspect_turns: [u32; 2],
+    /// For this many more turns, a job saves it before each, since one has failed.
+    pub wary_turns: u32,
     /// Its reports each need a turn that can fail alone.
     pub fails_reports: bool,
     /// The kinds of its timers and alarms, and with none its reports, whose last turn returned in this term.
     pub proven: SmallVec<[Option<Kind>; 2]>,
     /// Its jobs that were written off and have not returned.
-    pub hung: Vec<(u64, Part, Option<Kind>)>,
+    pub hung: Vec<Hung>,
     /// While too many are.
     pub paused_until: [Option<Instant>; 2],
 }
 
 impl Occupancy {
     pub(super) fn hung_in(&self, part: Part) -> usize {
-        self.hung.iter().filter(|(_, hung, _)| *hung == part).count()
+        self.hung.iter().filter(|hung| hung.part == part).count()
     }
 
     pub(super) fn is_stuck(&self) -> bool {
@@ -68,7 +70,7 @@ impl Occupancy {
     /// A safety handler that hangs pauses only its own kind, so that stops get through.
     pub(super) fn is_stuck_for_safety(&self, kind: Option<Kind>) -> bool {
         self.paused_until[Part::Latch as usize].is_some()
-            && self.hung.iter().any(|&(_, part, hung)| (part, hung) == (Part::Latch, kind))
+            && self.hung.iter().any(|hung| (hung.part, hung.kind) == (Part::Latch, kind))
     }
 }
 

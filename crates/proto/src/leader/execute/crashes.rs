@@ -204,10 +204,7 @@ impl Executor {
         is_blamed: bool,
     ) {
         let Some(job) = job else {
-            return self
-                .actors
-                .values_mut()
-                .for_each(|actor| actor.hung.retain(|(hung, ..)| *hung != number));
+            return self.actors.values_mut().for_each(|actor| actor.hung.retain(|hung| hung.job != number));
         };
         schedule.release(job.number);
         job.slots.iter().filter(|_| !is_blamed).for_each(|&slot| self.occupancy(slot).redoable_in = None);

@@ -16,6 +16,7 @@ mod hangs;
 mod jobs;
 mod late_sends;
 mod plain;
+mod recall;
 mod redo;
 mod results;
 mod runs;
@@ -23,6 +24,7 @@ mod spawns;
 
 pub(super) use self::{
     batch::{BATCH_TURNS_MAX, Circumstances, Cleared, Draft},
+    hangs::falls_in_pause,
     jobs::put_back_running,
     plain::{Plain, PlainMessage, PlainRun},
     results::{Lent, Returned, review_turn},
@@ -56,6 +58,8 @@ pub(super) struct Executor {
     spare_unit: results::Unit,
     /// When work last came that could not wait for a tick.
     pressed_at: Instant,
+    /// Until then no batch is long enough to need a worker.
+    brief_until: Instant,
     /// For the actors that turns spawn.
     next_slot: Arc<AtomicU32>,
 }
@@ -83,6 +87,7 @@ impl Executor {
             runner: Runner::default(),
             spare_unit: Default::default(),
             pressed_at: Instant::LONG_AGO,
+            brief_until: Instant::LONG_AGO,
             next_slot: Arc::new(first_free_slot.into()),
         }
     }

@@ -224,8 +224,8 @@ impl Executor {
         let batch_actor = &mut batch.actors[turns[0].batch_actor];
         costs.observe_save(batch_actor);
         // From a handler's first failure on, a job undoes each alone, so its actor's turns can still share one.
-        let handler = batch_actor.failed_kind.map(|kind| (batch_actor.actor_type, kind));
-        let is_first_failure = handler.is_some_and(|it| self.failing.note(cx.host.net.now(), it));
+        let is_first_failure = (batch_actor.failed_kind.is_some() || batch_actor.is_wary)
+            && self.note_failure(cx.host.net.now(), batch_actor, turns.len());
         if batch_actor.suspects > 0 && !is_first_failure {
             self.occupancy(batch_actor.actor.slot).suspect_turns[batch.part as usize] = batch_actor.suspects;
         }

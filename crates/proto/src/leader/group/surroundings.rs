@@ -223,7 +223,11 @@ impl Around<'_> {
             .or_else(|| {
                 item.is_long().then(|| participant.in_the_way_on_worker(shares_worker, item.cost, now))?
             })?;
-        if item.is_long() && item.next.is_none() && item.is_best_effort() {
+        // A large timer turn that has given way would only be undone again. Its actor takes no new group meanwhile.
+        let would_be_undone = item.work.seen().is_none()
+            && self.staging.has_given_way(item.slot)
+            && participant.is_held(item.slot);
+        if would_be_undone || item.is_long() && item.next.is_none() && item.is_best_effort() {
             return Some(over);
         }
         let schedule = self.schedule;
@@ -288,7 +292,7 @@ impl Surroundings for Around<'_> {
             start_up: (schedule.backlog_at_most(item.slot) - item.takes() * 2).clamp(Span::ZERO, LONG_TURN),
             is_blocked: is_behind
                 || is_held
-                || schedule.long_turn_until(member) > now + LONG_TURN
+                || schedule.long_turn_until(member) > now + LONG_TURN && !schedule.could_visit(member)
                 || self.state.actors.get(&item.slot).is_none_or(|actor| !actor.started),
             is_held_by_rule: is_held,
             awaits_set: self.sets.holds(item.slot),

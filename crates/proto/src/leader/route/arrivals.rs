@@ -14,6 +14,7 @@ use crate::{
         },
         backlog,
         context::Context,
+        execute::falls_in_pause,
         forgetting, link_share,
         schedule::{Cost, Schedule, TimeClaim, Unfit, WorkerPlace},
         staged::{Arrived, Whole},
@@ -45,12 +46,13 @@ impl Router {
     /// The cost to plan a message with.
     pub(super) fn cost_of(&mut self, cx: &mut Context, message: &Message) -> Cost {
         let cost = self.costs.plan(cx.view(), message.target, message.kind).1;
-        self.with_state(message, cost)
+        self.with_state(cx, message, cost)
     }
 
-    /// A large state that has yet to be loaded takes about as long again.
+    /// A large state that has yet to be loaded takes about as long again. A handler that fails needs a save of its own.
     #[inline]
-    fn with_state(&self, message: &Message, mut cost: Cost) -> Cost {
+    fn with_state(&self, cx: &Context, message: &Message, mut cost: Cost) -> Cost {
+        cost.time += self.executor.savepoint_takes(cx.view(), message, cost.saving);
         if cost.saving > Span::ZERO && !self.executor.is_loaded(message.target) {
             cost.saving = cost.saving * 2;
         }
@@ -296,7 +298,7 @@ impl Router {
                 if let Some(reach) = fences_ids {
                     self.fence_ids(cx, id, &message, *reach);
                 }
-                let vetted = Vetted { cost: self.with_state(&message, vetted.cost), ..vetted };
+                let vetted = Vetted { cost: self.with_state(cx, &message, vetted.cost), ..vetted };
                 let left = self.take_plain(cx, id, message, vetted);
                 return left.is_some_and(|message| self.judge(cx, id, message, vetted, overtaken));
             }
@@ -391,7 +393,7 @@ impl Router {
     ) -> Result<(TimeClaim, WorkerPlace), Reason> {
         if let Some(until) = self.executor.paused_until(message.target)
             && vetted.priority != Priority::Safety
-            && message.expires() <= cx.timeline.at(until + cx.host.net.step.tick).upper + vetted.cost.time
+            && falls_in_pause(cx.view(), until, message.expires(), vetted.cost.time)
         {
             let retry_after = (until - cx.host.net.now()).max(cx.host.net.cluster.settings.retry_after());
             return Err(Reason::Overloaded { retry_after });

@@ -217,6 +217,13 @@ impl Schedule {
         }
     }
 
+    /// Whether it is a short turn that need not wait for the long one that its worker is running.
+    pub(in crate::leader) fn could_visit(&self, number: u64) -> bool {
+        self.get(number).is_some_and(|item| {
+            !item.is_long() && self.workers[item.place.worker.at()].long_turn_of != Some(item.slot)
+        })
+    }
+
     /// A guest's turn will not count where it was booked, so it is tried at home. It must have no booking.
     pub(super) fn send_home(&mut self, number: u64) {
         let Some(item) = self.items.get_mut(number) else { return };

@@ -48,10 +48,15 @@ impl Schedule {
     /// No less than the work before an item in its queue that is due after this time.
     fn ahead_of(&self, item: &Item, time: UpperTime) -> Span {
         let before = std::iter::successors(Some(item), |it| self.get(it.previous?)).skip(1);
-        let mut later = before.take_while(|it| it.due > time && it.booking.is_some() && !it.is_member());
-        let ahead = later.by_ref().take(COUNTED_MAX).fold(Span::ZERO, |sum, it| sum + it.place.takes);
+        let mut later = before.take_while(|it| it.due > time && it.booking.is_some());
+        // A member has its own booking, but a loan passes through it to the messages before it.
+        let messages = later.by_ref().take(COUNTED_MAX).filter(|it| !it.is_member());
+        let ahead = messages.fold(Span::ZERO, |sum, it| sum + it.place.takes);
         let plan = &self.workers[item.place.worker.at()].plan;
-        later.next().map_or(ahead, |next| ahead + (plan.due_by(next.due) - plan.due_by(time)))
+        later
+            .next()
+            .filter(|it| !it.is_member())
+            .map_or(ahead, |next| ahead + (plan.due_by(next.due) - plan.due_by(time)))
     }
 
     /// Whether this much work of a member's group could go ahead of all that is due before that member.

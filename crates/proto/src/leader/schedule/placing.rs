@@ -4,6 +4,7 @@ use super::{
     LONG_TURN, START_UP, Schedule, WAKE_UP,
     bars::is_barred,
     costs::Cost,
+    dear_stops::DEAR_STOP,
     item::{Item, Queue, Rigidity, Work, WorkerPlace},
     lending::LENT_MAX,
     plan::{AT_ONCE_MAX, Need},
@@ -93,6 +94,20 @@ impl Schedule {
     /// The one test. If it gives a place, [`insert`](Self::insert) must follow before any other change.
     #[inline]
     pub(in crate::leader) fn place(
+        &mut self,
+        now: UpperTime,
+        step: Step,
+        claim: &TimeClaim,
+    ) -> Result<WorkerPlace, Unfit> {
+        if claim.priority == Priority::Safety && (claim.cost.time > DEAR_STOP || !self.dear_stops.is_empty())
+        {
+            return self.place_beside_dear_stops(now, step, claim);
+        }
+        self.place_on_worker(now, step, claim)
+    }
+
+    #[inline(always)]
+    pub(super) fn place_on_worker(
         &mut self,
         now: UpperTime,
         step: Step,

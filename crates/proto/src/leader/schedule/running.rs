@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 
+use smallvec::SmallVec;
+
 use super::{
     START_UP, Schedule, WAKE_UP,
     item::{Item, Stage, Work},
@@ -17,8 +19,9 @@ use crate::{
 
 /// A long turn does not pass more rigid bookings than this, whatever they are.
 const PASSED_MAX: usize = 256;
-/// A best-effort message is tested against so many of its sender's later ones.
-const SUCCESSORS_MAX: usize = 8;
+/// A best-effort message is tested against so many of its sender's later ones, and if it is dear against so many others.
+const RIVALS_MAX: usize = 8;
+const WORTH_A_SEARCH: Span = Span::micros(100);
 /// With this much time left, a group can lose a booking.
 const GROUP_SPARES: Span = Span::millis(100);
 /// Reports declare no budget. Those that take longer count in full once they are owed.
@@ -202,6 +205,14 @@ impl Schedule {
         worker.ready.peek().map(|first| first.0.0)
     }
 
+    /// Whether an accepted message that is due by then waits for this job's worker, or for one of its actors.
+    pub(in crate::leader) fn awaits_job(&self, job: u64, slots: &[u32], by: UpperTime) -> bool {
+        let worker = self.workers.iter().filter(|worker| worker.job == Some(job));
+        let ready = worker.flat_map(|it| it.ready.iter().take(PASSED_MAX)).filter_map(|it| self.get(it.0.1));
+        let of_actors = slots.iter().filter_map(|&slot| Some(self.promised(slot).next()?.1));
+        ready.chain(of_actors).any(|it| it.due <= by && it.message().is_some() && !it.is_best_effort())
+    }
+
     /// A job has come back, or is so late that another thread takes its worker's place.
     pub(in crate::leader) fn release(&mut self, job: u64) {
         if let Some(worker) = self.workers.iter_mut().find(|worker| worker.job == Some(job)) {
@@ -230,9 +241,9 @@ impl Schedule {
         has_ended
     }
 
-    pub(in crate::leader) fn piece_pace(&self, queued_bytes: usize) -> PiecePace {
+    pub(in crate::leader) fn piece_pace(&self, queued_bytes: usize, retry_after: Option<Span>) -> PiecePace {
         let log = self.speed.log;
-        PiecePace { unit_bytes: log.unit_bytes as usize, per_kib: log.in_pieces, queued_bytes }
+        PiecePace { unit_bytes: log.unit_bytes as usize, per_kib: log.in_pieces, queued_bytes, retry_after }
     }
 
     /// Each send that has been logged may need a turn for its report, so that much is kept free as if it were owed.
@@ -261,7 +272,9 @@ impl Schedule {
         };
         let mut is_in_the_way = |other| {
             passed += 1;
-            let is_promised = |it: &Item| !it.is_held_by_rule() && !it.is_best_effort();
+            // Timers and other groups wait for a member that has been told to go, so it must not wait for them.
+            let is_awaited = |it: &Item| !item.is_member() || it.message().is_some() && !it.is_member();
+            let is_promised = |it: &Item| !it.is_held_by_rule() && !it.is_best_effort() && is_awaited(it);
             passed > PASSED_MAX
                 || self.get(other).is_some_and(|it| is_promised(it) && !waits_for_it(it))
                     && !self.holds_up_timer(number, other)
@@ -324,22 +337,40 @@ impl Schedule {
             && self.promised(item.slot).next().is_some()
     }
 
-    /// Whether it is a best-effort message that would, if it started then, make an accepted one of its sender's miss.
-    /// The plan had time for both, but a stop that undoes a batch can take that.
+    /// Whether it is a best-effort message that would, if it started then, make an accepted one miss, and cannot follow
+    /// that one either. The plan had time for both, but a hold, or a stop that undoes a batch, can take that.
     #[inline]
-    pub(in crate::leader) fn costs_a_successor(&self, starts: UpperTime, number: u64) -> bool {
-        let Some(item) = self.get(number).filter(|it| it.next.is_some() && it.is_best_effort()) else {
-            return false;
-        };
-        let queue = std::iter::successors(Some(item), |it| self.get(it.next?));
-        let (mut ends, mut ends_without) = (starts, starts);
-        queue.take(1 + SUCCESSORS_MAX).take_while(|it| it.opens() <= starts && !it.is_member()).any(|it| {
-            ends += it.takes();
-            if it.is_best_effort() {
-                return false;
+    pub(in crate::leader) fn costs_a_promise(&self, starts: UpperTime, number: u64) -> bool {
+        let may_matter = |it: &&Item| it.is_best_effort() && (it.next.is_some() || it.cost > WORTH_A_SEARCH);
+        self.get(number).filter(may_matter).is_some_and(|item| self.is_in_the_way(starts, item))
+    }
+
+    fn is_in_the_way(&self, starts: UpperTime, item: &Item) -> bool {
+        let (worker, mut near) = (&self.workers[item.place.worker.at()], SmallVec::<[_; RIVALS_MAX]>::new());
+        let mut note = |number: u64, it: &Item| {
+            if let Some((_, inbound)) = it.message().filter(|_| !it.is_best_effort() && !it.is_member()) {
+                near.push((inbound.message.expires(), number, it.cost));
             }
-            ends_without += it.cost;
-            it.message().is_some_and(|(_, it)| (ends_without..ends).contains(&it.message.expires()))
+        };
+        let successors = std::iter::successors(item.next, |&it| self.get(it)?.next).take(RIVALS_MAX);
+        let successors = successors.filter_map(|number| Some((number, self.get(number)?)));
+        successors
+            .take_while(|(_, it)| it.opens() <= starts && !it.is_member())
+            .for_each(|(at, it)| note(at, it));
+        if let Some((_, own)) = item.message().filter(|_| item.cost > WORTH_A_SEARCH) {
+            let mut others = SmallVec::<[u64; 2 * RIVALS_MAX]>::new();
+            worker.plan.any_rigid(starts, &mut |number| (others.push(number), others.len() == RIVALS_MAX).1);
+            others.extend(worker.ready.iter().take(RIVALS_MAX).map(|it| it.0.1));
+            let outlasts = |it: &Item| it.booking.is_some() && own.message.expires() < it.due + item.cost;
+            let others = others.into_iter().filter_map(|number| Some((number, self.get(number)?)));
+            others.filter(|(_, it)| outlasts(it) && !it.is_held_by_rule()).for_each(|(at, it)| note(at, it));
+        }
+        near.sort_unstable();
+        near.dedup();
+        let mut work = Span::ZERO;
+        near.into_iter().any(|(expires, _, cost)| {
+            work += cost;
+            (starts + work..starts + worker.plan.stretched(item.takes() + work)).contains(&expires)
         })
     }
 

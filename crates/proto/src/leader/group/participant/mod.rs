@@ -305,7 +305,7 @@ impl Participant {
         let places = [(actor, Some(sender))].into_iter().chain(stands_for_worker.then_some((WORKER, None)));
         for (actor, sender) in places.filter(|_| part.stage != Stage::Unbooked) {
             let calendar = self.calendars.entry(actor).or_default();
-            calendar.insert(new.group, number, sender, part.expires, at.now.upper);
+            calendar.insert(new.group, number, sender, (part.priority, part.expires), at.now.upper);
             calendar.set(number, part.claim);
             self.stirred.insert(actor);
         }
@@ -346,7 +346,7 @@ impl Participant {
             && let Some(next) = part.members.iter().find(|it| it.is_dear())
         {
             let calendar = self.calendars.entry(WORKER).or_default();
-            calendar.insert(group, next.number, None, part.expires, at.now.upper);
+            calendar.insert(group, next.number, None, (part.priority, part.expires), at.now.upper);
             calendar.set(next.number, part.claim);
         }
         if part.members.is_empty() {
@@ -629,6 +629,11 @@ impl Part {
 
     fn work(&self) -> Span {
         self.members.iter().fold(Span::ZERO, |sum, it| sum + it.cost)
+    }
+
+    /// Of the members that have no turn yet.
+    fn work_left(&self) -> Span {
+        self.members.iter().filter(|it| it.turn == Turn::None).fold(Span::ZERO, |sum, it| sum + it.cost)
     }
 
     fn is_slow(&self) -> bool {
