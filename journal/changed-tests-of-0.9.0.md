@@ -202,3 +202,7 @@ These have since been made strict again, and nobody else has checked that:
 The rest is as strict, stricter or decided: the drill's checker, whose replay now closes its own trip even if that came later, but no other; the audit's judge; the fence's stories; the swarm's seed 27; the oracle's seeds, stories and ending; the budgets of a stop, which are lower than at 126486ea, though above 0.8.0's; the mutants; two bounded tables that the check for leaks exempts; the permits that expect `PastUnknown`; the late stop whose resume now has its field; and the other tests and scripts that use `apply` in place of an edit.
 
 No limit, seed or load of the drill's `processors`, `flood`, `reports` or `workloads` tests has changed. But `what_a_lossy_network_…` is reported to fail and pass [by luck](#a-test-that-still-needs-luck), and no cause has been fixed.
+
+## Changed with the long steps
+
+`decided_groups::no_step_takes_on_all_…` now sends 2,000 groups in a burst just before the kill, once to be delivered and once to fail. It used to spread failing groups over ten seconds, and those are now [forgotten](bugs/0.8.0/core-6.md) within two. Its bound is the same. The mutant `accept-past-plain-messages` follows the code. The simulator [no longer calls](bugs/0.8.0/known8-30.md) a step a spin that does a slice of work. Nobody else has checked these.

@@ -1,6 +1,6 @@
 # overload-10: a leader was deposed each time a large backlog doubled
 
-Status: partly fixed
+Status: fixed
 
 An independent test of overload (a model) found it, with `testing/bugs/overload/backlog-doubles.py`.
 
@@ -20,8 +20,8 @@ A shard with 210,000 messages has since been metered in the simulator, though no
 |---|---|---|
 | The deadlines of messages that had gone were dropped at once. | 211,967 | About 1,024 a tick. |
 | The alarms of as many senders with one release rang at once. | 316,671 | 4,096 a step. |
-| One step while all wait for a rule or expire under it. | 204,059 | Open, and not traced. |
+| One step while all wait for a rule or expire under it. | 204,059 | Dispatch passed over the heap's entries of all that had expired. It now passes 2,048 at a time. Expiry and resuming share [one budget](../long-steps.md). |
 
 With as many senders under a rule, a step also took 36,672 while the shard filled.
 
-Tests: `floods::a_full_shard_*` in `crates/sim/tests/contract`. Of those, `a_full_shard_expires_in_short_steps` is expected to fail.
+Tests: `floods::a_full_shard_*` in `crates/sim/tests/contract`.

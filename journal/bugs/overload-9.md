@@ -1,6 +1,6 @@
 # overload-9: a stop that ran long after the call was reported as delivered within 20 ms
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of overload (a model), and again as clients-13 by one of the clients.
 
@@ -14,6 +14,6 @@ Status: partly fixed
 
 **Test.** `crates/tidegate/tests/commands/calling.rs`: `the_time_to_encode_a_message_counts_against_its_deadline` and `a_stop_that_is_late_before_it_leaves_still_trips`. Python's encoder has no hook by which a test could slow it, so that path has only `testing/bugs/clients/deadline-starts-after-the-call.py`.
 
-**Cost.** One more clock read for each send. Stops behind a busy client's lock are now refused where they were wrongly delivered; they still trip. The lock can still be held for tens of milliseconds when a backlog of 250,000 doubles or fails at once, so a stop button should have a client of its own.
+**Cost.** One more clock read for each send. Stops behind a busy client's lock are now refused where they were wrongly delivered; they still trip.
 
-The wait for that lock is open. `open::clients::a_client_s_steps_do_not_grow_with_its_backlog` is expected to fail: when 50,000 held messages are sent and their zone is paused, one step takes 101,807 units of work, where a sliced one may take 30,000. A client gives up on any number at once. A leader's pace of 2,048 a millisecond was not tried, since 250,000 reports would then take 120 ms and pass their bound. Stops need a path of their own round the lock.
+**The wait for that lock.** When 50,000 held messages were sent and their zone was paused, one step took 101,807 units of work. A client looked at them all when they fell overdue, and gave up on any number at once. It now looks into 32 blocks of them, and gives up in [slices](../long-steps.md) that follow each other at once, so reports keep their bound. Test: `largest::a_client_s_steps_do_not_grow_with_its_backlog` in `crates/sim/tests/contract`. One call that sends very many still holds the lock for them all, and a stream's queue is still copied when it doubles.

@@ -3,6 +3,7 @@
 mod encoding;
 mod growth;
 mod recipients;
+pub mod sorted;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -420,8 +421,7 @@ impl DynamicSet {
     }
 
     pub fn candidates_in(&self, shard: ShardId) -> &[ActorId] {
-        let first = self.candidates.partition_point(|actor| actor.shard < shard);
-        &self.candidates[first..self.candidates.partition_point(|actor| actor.shard <= shard)]
+        sorted::in_shard(&self.candidates, shard)
     }
 
     pub fn is_founder(&self, actor: ActorId) -> bool {

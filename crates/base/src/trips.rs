@@ -27,6 +27,8 @@ pub struct TripSpec {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Trips {
     by_actor: FxHashMap<ActorId, Vec<TripSpec>>,
+    /// The actors whose trips are unlike those of the slot before, in order.
+    bounds: Vec<ActorId>,
     /// Each stop and its resume, whatever the actor.
     pairs: BTreeSet<(Kind, Kind)>,
     /// The [marks](mark) of those stops.
@@ -41,6 +43,18 @@ pub struct Trips {
 /// One of 64 bits.
 fn mark(kind: Kind) -> u64 {
     1 << (kind.0 % u64::BITS)
+}
+
+/// Whether two actors have the same stops and resumes in every set.
+fn are_alike(one: &[TripSpec], other: &[TripSpec]) -> bool {
+    let shape = |all: &[TripSpec], at: usize| {
+        (all[at].stop, all[at].resume, all.iter().position(|it| it.endpoint == all[at].endpoint))
+    };
+    one.len() == other.len()
+        && (0..one.len()).all(|at| {
+            shape(one, at) == shape(other, at)
+                && (&one[at].sets, &one[at].fixed_sets) == (&other[at].sets, &other[at].fixed_sets)
+        })
 }
 
 impl FromIterator<TripSpec> for Trips {
@@ -60,7 +74,12 @@ impl FromIterator<TripSpec> for Trips {
             all().filter(|it| !it.has_default || !it.sets.is_empty()).map(|it| it.stop).collect();
         let pairs = all().map(|spec| (spec.stop, spec.resume)).collect();
         let stop_marks = all().fold(0, |marks, spec| marks | mark(spec.stop));
-        Self { pairs, stop_marks, without_default, by_actor, spawned: BTreeMap::new() }
+        let of = |actor| by_actor.get(&actor).map_or(&[][..], Vec::as_slice);
+        let is_bound =
+            |&it: &ActorId| it.slot > 0 && !are_alike(of(it), of(ActorId { slot: it.slot - 1, ..it }));
+        let near = by_actor.keys().flat_map(|&it| [it, ActorId { slot: it.slot.saturating_add(1), ..it }]);
+        let bounds = BTreeSet::from_iter(near.filter(is_bound)).into_iter().collect();
+        Self { bounds, pairs, stop_marks, without_default, by_actor, spawned: BTreeMap::new() }
     }
 }
 
@@ -157,6 +176,14 @@ impl Trips {
             self.in_set((actor, None), stop, |it| it == set).filter(is_its_own).map(|it| &it.default)
         };
         default(sets.0).zip(default(sets.1)).is_some_and(|(one, other)| one != other)
+    }
+
+    /// Splits a sorted list into stretches of one shard's actors that have the same [pairs](Self::pairs_in) in every set.
+    pub fn stretches<'a>(&'a self, actors: &'a [ActorId]) -> impl Iterator<Item = &'a [ActorId]> {
+        crate::cluster::sorted::split(actors, |rest| {
+            let bound = self.bounds.get(self.bounds.partition_point(|&it| it <= rest[0]));
+            rest.partition_point(|it| it.shard == rest[0].shard && bound.is_none_or(|bound| it < bound))
+        })
     }
 
     /// An actor's stops, each with the resume that ends it in this set.

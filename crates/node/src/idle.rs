@@ -13,6 +13,11 @@ use rustix::{
 };
 use tidegate_proto::{HostTime, Instant, Span};
 
+use crate::{
+    host_now,
+    sys::{Rank, spawn},
+};
+
 /// The kernel counts in hundredths of a second, so a shorter time would say little of one core.
 const EVERY: Span = Span::millis(100);
 
@@ -87,33 +92,61 @@ pub(crate) struct StealWatch {
     last: Option<(Instant, Reading)>,
     look_at: Instant,
     spell_until: Instant,
+    asked_at: Instant,
+    has_thread: bool,
 }
+
+static WATCH: Mutex<StealWatch> = Mutex::new(StealWatch::new());
 
 impl StealWatch {
     const LOOKS_EVERY: Span = Span::millis(500);
     /// On a host that has never lost any time, such as one with no hypervisor.
     const LOOKS_SELDOM: Span = Span::secs(10);
+    const LOOK_TAKES: Span = Span::millis(5);
     /// Spells last from seconds to a minute, with lulls.
     const LASTS: Span = Span::secs(5);
 
     const fn new() -> Self {
-        Self { last: None, look_at: Instant::LONG_AGO, spell_until: Instant::LONG_AGO }
+        Self {
+            last: None,
+            look_at: Instant::LONG_AGO,
+            spell_until: Instant::LONG_AGO,
+            asked_at: Instant::LONG_AGO,
+            has_thread: false,
+        }
     }
 
-    /// The answer, and when to ask again. `None` while another thread is looking.
+    /// The answer, and when to ask again. `None` while it is being renewed.
+    ///
+    /// A trip may be waiting for the caller, and the kernel takes long to list a large host's cores. So another thread looks.
     pub(crate) fn ask(now: Instant) -> Option<(bool, Instant)> {
-        static WATCH: Mutex<StealWatch> = Mutex::new(StealWatch::new());
         let mut watch = WATCH.try_lock()?;
-        if watch.look_at <= now {
+        watch.asked_at = now;
+        if watch.look_at <= now && !std::mem::replace(&mut watch.has_thread, true) {
+            watch.has_thread = spawn("tidegate-steal", Rank::Background, Self::keep_looking).is_ok();
+        }
+        let again = if watch.look_at <= now { now + Self::LOOKS_EVERY } else { watch.look_at };
+        Some((now < watch.spell_until, again + Self::LOOK_TAKES))
+    }
+
+    /// Ends on a host that loses no time, and once nobody asks any more.
+    fn keep_looking() {
+        loop {
             // A client's own thread has only some of the cores during a spell.
             let read = |(stat, allowed): (String, CpuSet)| {
                 ticks_of(&stat, |core| core < CpuSet::MAX_CPU && allowed.is_set(core))
             };
             let ticks =
                 read_to_string("/proc/stat").ok().zip(sched_getaffinity(Some(getpid())).ok()).and_then(read);
+            let (mut watch, now) = (WATCH.lock(), host_now());
             watch.observe(now, ticks);
+            watch.has_thread = watch.last.is_some() && now - watch.asked_at < Self::LASTS;
+            if !watch.has_thread {
+                return;
+            }
+            drop(watch);
+            std::thread::sleep(Self::LOOKS_EVERY.to_duration());
         }
-        Some((now < watch.spell_until, watch.look_at))
     }
 
     fn observe(&mut self, now: Instant, ticks: Option<Ticks>) {
@@ -188,6 +221,21 @@ fn throttled(file: &File, text: &mut String) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_thread_that_asks_reads_no_file() {
+        let mut counts = File::open("/proc/thread-self/io").ok();
+        let mut bytes_read = || {
+            let (file, mut text) = (counts.as_mut()?, String::new());
+            file.rewind().and_then(|()| file.read_to_string(&mut text)).ok()?;
+            let before = text.lines().next()?.strip_prefix("rchar: ")?.parse::<usize>().ok()?;
+            Some(before..before + text.len())
+        };
+        let first = bytes_read();
+        // Another test's client may have had a look already.
+        while StealWatch::ask(host_now() + StealWatch::LOOKS_SELDOM).is_none() {}
+        assert_eq!(first.map(|it| it.end), bytes_read().map(|it| it.start));
+    }
 
     #[test]
     fn only_the_allowed_cores_count() {

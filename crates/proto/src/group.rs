@@ -49,11 +49,12 @@ pub(crate) enum GroupMessage {
     Forsaken(GroupId),
     /// For a follower of the shard that says it.
     Vouched(Box<Vouched>),
-    /// A shard has logged the commit, and will never ask again.
+    /// A shard has logged the verdict, and will never ask again.
     Applied {
         group: GroupId,
         shard: ShardId,
     },
+    Void(GroupId),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
@@ -91,6 +92,7 @@ impl GroupMessage {
             Word::Vote(vote) => Self::Vote { vote: Box::new(vote), leader, stamp },
             Word::Call(call) => Self::Call(Box::new(call)),
             Word::Forsaken(group) => Self::Forsaken(group),
+            Word::Void(group) => Self::Void(group),
             Word::Applied { group, shard } => Self::Applied { group, shard },
         }
     }

@@ -8,8 +8,9 @@ use std::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    ActorId, ActorType, ClientId, Cluster, EndpointId, Grant, Instant, Kind, Priority, SetId, ShardId, Span,
-    name_hash,
+    ActorId, ActorType, ClientId, Cluster, DynamicSet, EndpointId, Grant, Instant, Kind, Priority, SetId,
+    ShardId, Span, name_hash,
+    sorted::Memo,
     wire::{Party, StreamKey, stop::Stopper},
 };
 
@@ -180,10 +181,14 @@ impl Permit {
         let is_named = |actor: &ActorId| {
             actors.contains(actor) || cluster.actor(*actor).is_some_and(|it| types.contains(&it.actor_type))
         };
-        let whole = cluster.dynamic_sets.iter().filter(|(_, spec)| spec.candidates.iter().all(is_named));
-        let whole_sets = whole.map(|(&set, _)| set).collect();
-        let touched = cluster.dynamic_sets.iter().filter(|(_, spec)| spec.candidates.iter().any(is_named));
-        let (touched_sets, endpoints) = (touched.map(|(&set, _)| set).collect(), grant.endpoints_in(cluster));
+        let (mut whole_sets, mut touched_sets, mut memo) = (Vec::new(), Vec::new(), Memo::default());
+        for (&set, DynamicSet { candidates, .. }) in &cluster.dynamic_sets {
+            let count = || candidates.iter().filter(|it| is_named(it)).count();
+            let named = if names.is_empty() { 0 } else { *memo.get(candidates, count) };
+            whole_sets.extend((named == candidates.len()).then_some(set));
+            touched_sets.extend((named > 0).then_some(set));
+        }
+        let endpoints = grant.endpoints_in(cluster);
         Self {
             name,
             endpoints,

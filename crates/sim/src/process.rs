@@ -139,6 +139,9 @@ pub(crate) struct Process {
     pub(crate) held_jobs: Vec<Job>,
     /// Wakes in a row after which it wanted to wake at once.
     pub(crate) spins: u32,
+    /// The work of its last step, and of the slices that it has done since it last slept.
+    pub(crate) last_work: u64,
+    pub(crate) sleepless_work: u64,
     /// How many messages it had dealt with at the last look, during those wakes.
     dealt_with: u64,
     pub(crate) swept_at: Span,
@@ -157,6 +160,8 @@ impl Process {
             paused: false,
             held_jobs: Vec::new(),
             spins: 0,
+            last_work: 0,
+            sleepless_work: 0,
             dealt_with: 0,
             swept_at: Span::ZERO,
             datagrams: 0,
@@ -172,7 +177,7 @@ impl Process {
             let dealt_with = [counters.refused, counters.delivered, counters.missed].iter().flatten().sum();
             let before = std::mem::replace(&mut self.dealt_with, dealt_with);
             if self.spins > LOOK_EVERY && dealt_with >= before + u64::from(LOOK_EVERY) {
-                self.spins = 0;
+                (self.spins, self.sleepless_work) = (0, 0);
             }
         }
     }

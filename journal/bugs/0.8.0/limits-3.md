@@ -1,23 +1,21 @@
 # limits-3: with many dynamic sets, `apply` of one machine fails stops, and a start never settles
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+**Found by** an outside test of 0.8.0 (a model).
 
-- **Kind:** time, and hang at 3,000.
-- **Takes:** three nodes, 1,260 machines with a trip, and 1,000 dynamic sets that any of them may join. No fault, and no load but one stop every 20 ms.
-- **Seen:**
+**How it showed.** Three nodes had 1,260 machines, and 1,000 sets that any of them may join. `apply` of one machine deposed 18 leaders and failed 10 stops of 100 ms. With 3,000 of each, the first start deposed 63 leaders, and stops kept failing.
 
-  | Machines | Sets | `apply` | Processor time | Leaders deposed | Stops of 100 ms |
-  |---|---|---|---|---|---|
-  | 1,260 | 10 | 3.2 s | 0.7 s | 0 | 0 failed |
-  | 1,260 | 300 | 8.3 s | 3.0 s | 4 | 0 failed |
-  | 1,260 | 1,000 | 22.7 s | 11.2 s | 18 | 10 failed; none for 0.53 s |
-  | 1,260 | 1,000 fixed | 1.5 s | 0.4 s | 0 | 0 failed |
+**Cause.** Each new leader went through sets times candidates in one step of 100 to 280 ms, and so did each addition. Several scans of all facts were made for each set. All questions went out at once, and each roll was made anew for each call.
 
-  With 3,000 of each (`--start`), the first start took 85 s of processor time and deposed 63 leaders in 44 s. In the next 10 s, 60 of 71 stops failed, and 16 more leaders were deposed.
-- **Cause:** read, and `perf` agrees (`Trips::pairs_in`, `is_added`, `takers::runs`). `Sets::begin_checks` (`leader/sets/checks.rs:58`) goes through sets times candidates in one step. It runs at each addition (`growth.rs:125`) and at each new leader. The step is long enough to depose the leader, and the successor begins it again. `check_after_takeover` also repeats every open question at once.
-- **Likely fix:** check in slices, and only the sets that changed. Sets with the same `may_join` can share the work.
-- **Runs:** 2 of 2, and `--start` 1 of 1. Control 0 of 2, `--fixed` 0 of 1. `--kill` passed once: one stop failed, and none passed for 0.15 s.
+**Fix.**
 
-Test: `testing/bugs/run.py limits-3` is expected to fail.
+- The rules note where actors' trips change, so a set is read in stretches of like actors. Only first members and actors with a place are looked at singly.
+- The facts of a set's stops are found by set.
+- A leader goes through its sets in slices, and holds ordinary turns and resumes until it is done. After an addition it holds only the new actors.
+- Questions are asked, and all words about sets heard, under the step's budget. Rolls are [amended](../0.6.0/known-38.md).
+- A cluster file with over 4,096 such sets is refused.
+
+**Cost.** With hundreds of sets, a new leader's first ordinary turn comes a few steps later. A first start, a restore and an upgrade still look at all sets in one step. `apply` still takes seconds for such a file, on threads that no stop waits for.
+
+**Test.** `largest::a_new_leader_of_the_most_sets_checks_them_in_short_steps` in `crates/sim/tests/contract`, and `testing/bugs/run.py limits-3`.

@@ -374,10 +374,9 @@ impl Cluster {
 
     /// Those that have or had the set's members or candidates, or keep it. Some come more than once.
     pub fn shards_of(&self, set: SetId) -> impl Iterator<Item = ShardId> {
-        let actors = self.lists().filter(move |it| it.0 == set).flat_map(|it| it.1);
         let owners = self.dynamic_sets.get(&set).into_iter().flat_map(|it| it.owners.iter().copied());
         let former = self.growth.leaves.iter().filter(move |it| it.1 == set).map(|it| it.0);
-        actors.map(|it| it.shard).chain(owners).chain(former)
+        super::sorted::shards(self.listed(set)).chain(owners).chain(former)
     }
 
     /// Each set, with all who may be in it.

@@ -38,7 +38,7 @@ impl Cluster {
         actor.slot < self.founded_actors(actor.shard)
     }
 
-    fn listed(&self, set: SetId) -> &[ActorId] {
+    pub(super) fn listed(&self, set: SetId) -> &[ActorId] {
         let fixed = || self.fixed_set(set).map(|(_, members)| members);
         self.dynamic_sets.get(&set).map(|it| &it.candidates).or_else(fixed).map_or(&[], Vec::as_slice)
     }

@@ -1,14 +1,59 @@
-//! Refuses, in the job, the sends that would expire while their turn is being logged.
+//! Refuses, in the job, the sends that would expire while their turn is being logged, and fails a turn that is too large.
 //!
 //! A turn of megabytes is logged in pieces, and until the last of them none of its sends can leave and its actor
 //! can hear no report. A send that cannot outlast that is refused straight after the turn, and never logged.
 
-use super::{Batch, Cause, PlannedTurn};
-use crate::{Clock, Instant, Letter, Part, Priority, Reason, Span, program::Effect};
+use super::{Batch, Cause, PlannedTurn, TurnEnd};
+use crate::{
+    Clock, Instant, Letter, Part, Priority, Reason, Span,
+    program::Effect,
+    send_lists::{LISTED_FROM, list_sends},
+    sets,
+    state::ALIKE_FROM,
+};
 
 /// A turn that takes longer than this to log shares no job with its actor's messages that have less than that left.
 const LOGGED_IN_COMPANY: Span = Span::millis(2);
 const URGENT_WITHIN: Span = Span::millis(500);
+
+/// Every replica copies a turn's records, and decodes all else of it, in one step. With several times as much, leader
+/// after leader would be deposed during that step, and each would run the turn again.
+const PUBLISHED_BYTES_MAX: usize = 4 << 20;
+const TURN_BYTES_MAX: usize = 32 << 20;
+
+/// Why a turn with these effects must fail, if it must.
+#[inline]
+pub(super) fn check_size(effects: &[Effect]) -> Result<(), Box<str>> {
+    match effects.iter().map(Effect::bytes).sum() {
+        ..=PUBLISHED_BYTES_MAX => Ok(()),
+        _ => check_large(effects),
+    }
+}
+
+#[cold]
+fn check_large(effects: &[Effect]) -> Result<(), Box<str>> {
+    let published: usize =
+        effects.iter().filter(|it| matches!(it, Effect::Publish(_))).map(Effect::bytes).sum();
+    let are_copies = |a: &Effect, b: &Effect| match (a, b) {
+        (Effect::Send { letter: a, terms, .. }, Effect::Send { letter: b, terms: others, .. }) => {
+            (a.kind, terms, &a.payload) == (b.kind, others, &b.payload)
+        }
+        _ => false,
+    };
+    let logged = |run: &[Effect]| run[0].bytes() * if run.len() < ALIKE_FROM { run.len() } else { 1 };
+    let all: usize = effects.chunk_by(are_copies).map(logged).sum();
+    let (what, bytes, limit) = if published > PUBLISHED_BYTES_MAX {
+        ("records", published, PUBLISHED_BYTES_MAX)
+    } else if all > TURN_BYTES_MAX {
+        ("messages, timers, records and new actors", all, TURN_BYTES_MAX)
+    } else {
+        return Ok(());
+    };
+    Err(format!(
+        "its {what} take {bytes} bytes, past the limit of {limit} for one turn; leave some to a later turn"
+    )
+    .into())
+}
 
 /// How long a shard's log takes over large turns, as a batch starts.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +84,36 @@ impl PiecePace {
 }
 
 impl Batch {
+    /// [Lists](crate::send_lists) the sends of the turn whose effects are the last, if they are very many.
+    #[inline]
+    pub(super) fn list_many_sends(&mut self, at: usize) {
+        if self.turns[at].end.effects_mut().is_some_and(|own| own.len() > LISTED_FROM) {
+            self.try_to_list(at);
+        }
+    }
+
+    #[cold]
+    fn try_to_list(&mut self, at: usize) {
+        let Self { turns, actors, effects, rules, program, timeline, .. } = self;
+        let (cause, actor) = (&turns[at].cause, &mut actors[turns[at].batch_actor]);
+        // A stop's sends must pass later stops, and a turn that is run again after others could not wait for their list.
+        let brakes = cause.kind().is_some_and(|kind| rules.stops(actor.actor, kind));
+        if self.part != Part::Body || brakes || actor.retires || !self.redone.is_empty() {
+            return;
+        }
+        let asker = cause.asker(actor.actor);
+        let TurnEnd::Ran { started, effects: own, .. } = &mut turns[at].end else { return };
+        let is_plain = |Letter { kind, payload, .. }: &Letter| {
+            let (kind, payload) =
+                sets::unwrap(*kind, payload).map_or((*kind, &payload[..]), |it| (it.1, it.2));
+            let kind = program.true_kind(kind, payload);
+            !rules.is_stop(kind) && !rules.may_resume(kind)
+        };
+        let began = (timeline.at(*started), asker);
+        actor.closed |= list_sends((effects, own.start), began, |it| timeline.at(it), is_plain);
+        own.end = effects.len();
+    }
+
     /// A turn that is long in the logging may have to give way, which it could not if that undid urgent
     /// messages too.
     /// True if this one has sent so much since its actor had sent `before`.

@@ -154,7 +154,9 @@ impl Batch {
             bytes += if std::mem::replace(&mut actor.ran, true) { 0 } else { run.actor_bytes };
             let took = &mut run.took[usize::from(planned.handler)];
             *took = (took.0 + (now - started), took.1 + 1);
-            actor.spoiled = !has_returned || moment.upper > planned.expires();
+            actor.spoiled = !has_returned
+                || moment.upper > planned.expires()
+                || super::large_turns::check_size(&effects[first_effect..]).is_err();
             if !actor.spoiled && effects.len() > first_effect {
                 bytes += self.record_turn((plan, at), (started, first_effect), clock, &mut now, &note);
                 moment = self.timeline.at(now);
@@ -216,6 +218,9 @@ impl Batch {
             note(NO_TURN);
             self.shed_sends(self.turns.len() - 1, clock, now, started + Status::SHARED_WITHIN);
         }
-        self.effects[first_effect..].iter().map(|it| it.bytes() + MESSAGE_OVERHEAD + Op::OVERHEAD).sum()
+        let bytes =
+            self.effects[first_effect..].iter().map(|it| it.bytes() + MESSAGE_OVERHEAD + Op::OVERHEAD).sum();
+        self.list_many_sends(self.turns.len() - 1);
+        bytes
     }
 }

@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     Address, Lane, Peer, Priority, Settings, Span, Ticket,
+    meter::{CHANGE, Slice},
     net::{
         Net,
         frame::{Leadership, Receipt},
@@ -33,8 +34,8 @@ use crate::{
 
 /// No true stream gets this far, and a broken client's word must leave numbers for the rest.
 const SKIP_MAX: u64 = SEQ_MAX >> 6;
-/// Inherited messages that one step takes on. A stop waits for three steps, and its followers for only 4 ms.
-const SLICE: usize = 512;
+/// What taking on an inherited message takes.
+const RESUME_COST: usize = 2 * CHANGE;
 /// So few to one party are taken on for the sake of a safety message, which then need not supersede them.
 const OUT_OF_TURN: usize = 128;
 /// So many receipts, of so many messages each, are read together. A stop may have to wait for that.
@@ -93,7 +94,7 @@ impl Sender {
         outbound: &mut Outbound,
         settings: &Settings,
     ) -> bool {
-        let mut left = SLICE;
+        let mut left = Slice::begin().room(RESUME_COST);
         while let Some(&party) = self.unresumed.last().filter(|_| left > 0) {
             if self.resuming.contains(&party) {
                 left = self.push_inherited(log, outbound, settings, (party, |_| true), left);

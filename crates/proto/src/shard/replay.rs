@@ -9,6 +9,7 @@ use super::Shard;
 use crate::{
     Entry, Instant, Span,
     host::Host,
+    meter::{self, Slice},
     observe::Trouble,
     state::{Record, State, Unreadable},
 };
@@ -37,12 +38,18 @@ pub(super) struct Replay {
     last_batch: (usize, usize),
     /// It has large actors. A few bytes of log can copy a whole one, which is no cheaper in a batch.
     is_heavy: bool,
+    /// A step has had no room for all the entries up to this one.
+    wanted: Option<u64>,
     /// An entry did not fit, so the state is of no use until the replica has been emptied.
     pub is_void: bool,
     unreported: Option<Unreadable>,
 }
 
 impl Replay {
+    pub(super) fn next_wake(&self) -> Instant {
+        if self.wanted.is_some() { Instant::LONG_AGO } else { Instant::NEVER }
+    }
+
     /// Whether what waits is this many batches, if it is as dense as the last.
     fn exceeds(&self, batches: usize) -> bool {
         let (bytes, messages) = self.last_batch;
@@ -61,11 +68,15 @@ impl Shard {
         }
         replay.bytes += entry.bytes.len();
         replay.entries.push_back(entry);
-        if replay.exceeds(1) {
-            self.apply_until(self.replica.committed());
+        if pressing {
+            return self.catch_up();
+        } else if replay.wanted.is_some() {
+            return;
+        } else if replay.exceeds(1) {
+            self.apply_slice(self.replica.committed());
         }
-        if pressing || self.replay.is_heavy || self.replay.exceeds(UNCOMMITTED_FACTOR) {
-            self.catch_up();
+        if self.replay.wanted.is_none() && (self.replay.is_heavy || self.replay.exceeds(UNCOMMITTED_FACTOR)) {
+            self.apply_slice(self.replica.log().last().index);
         }
     }
 
@@ -76,17 +87,28 @@ impl Shard {
 
     /// Makes the state reflect the whole log.
     pub(super) fn catch_up(&mut self) {
-        self.apply_until(u64::MAX);
+        self.replay.wanted = None;
+        self.apply_until(u64::MAX, None);
     }
 
-    fn apply_until(&mut self, index: u64) {
+    /// Leaves to the next step what this one has no room for.
+    fn apply_slice(&mut self, index: u64) {
+        let index = self.replay.wanted.take().map_or(index, |wanted| wanted.max(index));
+        self.apply_until(index, Some(Slice::begin()));
+        self.replay.wanted =
+            self.replay.entries.front().filter(|it| it.position.index <= index).map(|_| index);
+    }
+
+    fn apply_until(&mut self, index: u64, slice: Option<Slice>) {
         let due = |entry: &Entry| entry.position.index <= index;
         if !self.replay.entries.front().is_some_and(due) {
             return;
         }
         self.commit_state();
-        let (mut bytes, mut messages) = (0, 0);
-        while let Some(entry) = self.replay.entries.pop_front_if(|entry| due(entry)) {
+        let (mut bytes, mut messages, began) = (0, 0, meter::work());
+        while !slice.is_some_and(Slice::is_over)
+            && let Some(entry) = self.replay.entries.pop_front_if(|entry| due(entry))
+        {
             bytes += entry.bytes.len();
             if self.cut.is_some() {
                 self.copy_before_applying(&entry);
@@ -96,6 +118,8 @@ impl Shard {
                 Err(why) => return self.give_up_state(why),
             }
         }
+        // A wide send, or a change to topics, also takes far more work than bytes.
+        let messages = messages.max((meter::work() - began) as usize / (2 * meter::CHANGE));
         (self.replay.bytes, self.replay.last_batch) = (self.replay.bytes - bytes, (bytes, messages));
         self.replay.is_heavy = self.state.actors.has_large();
         self.note_logged_seats();
@@ -125,12 +149,14 @@ impl Shard {
     }
 
     pub(super) fn tend_state(&mut self, now: Instant) {
-        if self.replay.entries.is_empty() {
+        if self.replay.wanted.is_some() {
+            self.apply_slice(self.replica.committed());
+        } else if self.replay.entries.is_empty() {
             if self.replay.committed != self.replica.committed() {
                 self.commit_state();
             }
         } else if now - self.replay.since > WAIT_MAX {
-            self.catch_up();
+            self.apply_slice(self.replica.log().last().index);
         }
     }
 

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Fewer are logged as they are.
-const ALIKE_FROM: usize = 256;
+pub(crate) const ALIKE_FROM: usize = 4;
 
 /// Neighbours that differ only in their recipients and tickets.
 #[derive(Clone, Debug, Serialize, Deserialize)]

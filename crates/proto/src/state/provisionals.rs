@@ -34,9 +34,10 @@ impl State {
         turn: &Arc<Provisional>,
         events: &mut Events<'_>,
     ) {
-        let others = self.provisionals.iter().filter(|&(&other, _)| other != id);
-        let mut ahead = self.provisionals.contains_key(&id).then_some(others).into_iter().flatten();
-        if let Some((&ahead, first)) = ahead.find(|(_, it)| it.actor() == turn.actor()) {
+        let is_ahead =
+            |&(&other, it): &(&MessageId, &Arc<Provisional>)| other != id && it.actor() == turn.actor();
+        let ahead = self.provisionals.contains_key(&id).then(|| self.provisionals.iter().find(is_ahead));
+        if let Some((&ahead, first)) = ahead.flatten() {
             let ops = first.ops.iter().cloned().chain([Op::Provisional { id, turn: turn.clone() }]).collect();
             let both = Arc::new(Provisional { ops, ..**first });
             self.provisionals.set(index, ahead, Some(both));

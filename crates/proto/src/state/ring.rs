@@ -7,8 +7,12 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::{
     Slab, codec,
     history::{RingMark, WallTime},
+    meter,
     tables::journal::{Journal, Journaled},
 };
+
+/// A row takes at most this many bytes more than its `what`.
+const ROW_OVERHEAD: usize = 40;
 
 /// The number of a ring's next record, and the time of the one before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -146,8 +150,12 @@ impl Records {
         let chunk = self.chunks.back_mut().expect("there is one now");
         let rows = chunk.rows.make_mut();
         let bytes = rows.len();
+        meter::add(meter::CHANGE / 2 + row.what.len() / meter::BYTES_PER_LOOK);
+        if row.what.len() >= chunk_bytes {
+            rows.reserve_exact(row.what.len() + ROW_OVERHEAD);
+        }
         codec::append(row, rows);
-        if rows.len() >= chunk_bytes {
+        if rows.len() >= chunk_bytes && rows.capacity() > rows.len() + ROW_OVERHEAD {
             // A copy, since an allocator may keep all of a block that shrinks.
             *rows = rows.clone();
         }

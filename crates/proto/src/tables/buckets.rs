@@ -79,6 +79,10 @@ impl<K: Hash + Eq, V> Buckets<K, V> {
         (0..self.buckets.len()).chain([SPILL_BUCKETS]).flat_map(|at| self.bucket(at))
     }
 
+    pub(crate) fn values(&self) -> impl Iterator<Item = &V> {
+        self.iter().map(|(_, value)| value)
+    }
+
     pub(crate) fn keys(&self) -> impl Iterator<Item = &K> {
         self.iter().map(|(key, _)| key)
     }

@@ -27,7 +27,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Cell, CellKey, Cells, ClosingTurn, Form, Key, Page, Pages, Pattern, Role, Rule, RuleId, Rules, Target,
-    UNREADABLE, digest,
+    digest,
     edit_dates::{date_of_start, date_places, date_start},
     page::Company,
     versions::{Versions, unmatched},
@@ -91,9 +91,8 @@ impl Book<'_> {
         for (&old, &new) in &renamed {
             pages.entry(new).and_modify(|page| page.live = self.page(old).is_some_and(|old| old.live));
         }
-        let is_by_safety = |key: &CellKey| key.key == *UNREADABLE || key.is_further();
-        for (key, _) in self.cells.iter().filter(|(key, cell)| is_by_safety(key) && cell.binds()) {
-            pages.entry(key.rule).and_modify(|page| page.rule.sees_safety = true);
+        for rule in self.cells.rules().filter(|&rule| self.cells.is_bound_by_safety(rule)) {
+            pages.entry(rule).and_modify(|page| page.rule.sees_safety = true);
         }
         let (edit, forks) = (ClosingTurn::by(self.shard, now), self.forks(&pages, file, cluster, now));
         let mut revision =
@@ -110,12 +109,18 @@ impl Book<'_> {
         let is_unknown = self.is_edited_in_upgrade(file);
         let fork_of =
             |key: &CellKey| forks.get(&key.rule).filter(|fork| self.names(&fork.concerns, key.actor()));
-        for (key, cell) in self.cells.iter().take_while(|_| !forks.is_empty()) {
+        let is_untouched =
+            |id| !forks.contains_key(&id) && pages.get(&id).is_some_and(|page| self.keeps_all(page, file));
+        let touched = FxHashSet::from_iter(self.cells.rules().filter(|&id| !is_untouched(id)));
+        let cells = || {
+            self.cells.iter().take_while(|_| !touched.is_empty()).filter(|it| touched.contains(&it.0.rule))
+        };
+        for (key, cell) in cells().take_while(|_| !forks.is_empty()) {
             if let Some(fork) = fork_of(key) {
                 revision.cells.push((CellKey { rule: fork.page.rule.id, ..key.clone() }, Some(cell.clone())));
             }
         }
-        for (key, cell) in self.cells.iter() {
+        for (key, cell) in cells() {
             if let Some(fork) = fork_of(key) {
                 revision.cells.extend(self.convert((key, cell), &fork.page.rule, is_unknown, edit));
             }
@@ -372,6 +377,23 @@ impl Book<'_> {
             page.lingering.retain(|(role, _)| *role != Role::Starts);
         }
         Some(page)
+    }
+
+    /// Whether every cell stays with the rule of this page as it is, whatever its actor. Most edits leave most rules so,
+    /// and then none of their keys need be looked at.
+    fn keeps_all(&self, page: &Page, file: &Rules) -> bool {
+        let (rule, Some(old)) = (&page.rule, self.page(page.rule.id)) else { return false };
+        let is_no_sooner = match (&rule.form, &old.rule.form) {
+            (Form::Demand { within, .. }, Form::Demand { within: before, .. }) => {
+                within >= before && self.cells.time_lost_at().is_none()
+            }
+            (form, _) => !matches!(form, Form::Demand { .. }),
+        };
+        (page.live || file.has(rule.id))
+            && (page.shares_permits || !old.shares_permits)
+            && rule.counts() == old.rule.counts()
+            && is_no_sooner
+            && (rule.is_shared() || rule.patterns == old.rule.patterns)
     }
 
     /// Whether a cell stays with the rule of this page.

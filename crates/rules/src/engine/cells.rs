@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
-use super::{Cell, CellKey, RuleId};
+use super::{Cell, CellKey, RuleId, UNREADABLE};
 use tidegate_base::{UpperTime, ids::scatter, meter, wire::Outages};
 
 /// The table has a bucket for about this many cells.
@@ -20,12 +20,34 @@ pub struct Cells {
     len: usize,
     /// Where the next look for due cells starts.
     cursor: usize,
-    /// For each rule, how many of its cells [bind](Cell::binds).
-    binding: FxHashMap<RuleId, usize>,
+    counts: FxHashMap<RuleId, Counts>,
     /// Lapsed demands that were taken and [set aside](Self::set_aside). Their buckets no longer say that they are due.
     aside: Vec<CellKey>,
     /// Only a leader keeps it up to date.
     outages: Outages,
+}
+
+/// Of one rule's cells.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Counts {
+    all: usize,
+    /// Those that [bind](Cell::binds), and of them those that stand for keys which could not be told apart.
+    binding: usize,
+    unkeyed: usize,
+}
+
+impl Counts {
+    fn of(key: &CellKey, cell: Option<&Cell>) -> Self {
+        let binds = cell.is_some_and(Cell::binds);
+        let is_unkeyed = binds && (key.key == *UNREADABLE || key.is_further());
+        Self { all: cell.is_some().into(), binding: binds.into(), unkeyed: is_unkeyed.into() }
+    }
+
+    fn replace(&mut self, old: Self, new: Self) {
+        self.all = self.all + new.all - old.all;
+        self.binding = self.binding + new.binding - old.binding;
+        self.unkeyed = self.unkeyed + new.unkeyed - old.unkeyed;
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -90,7 +112,17 @@ impl Cells {
 
     /// Whether any key of this rule has a place taken, a wait running or a demand open.
     pub fn binds(&self, rule: RuleId) -> bool {
-        self.binding.get(&rule).is_some_and(|&cells| cells > 0)
+        self.counts.get(&rule).is_some_and(|it| it.binding > 0)
+    }
+
+    /// Whether a safety message binds it whose key could not be read, or that found its cell full.
+    pub(super) fn is_bound_by_safety(&self, rule: RuleId) -> bool {
+        self.counts.get(&rule).is_some_and(|it| it.unkeyed > 0)
+    }
+
+    /// Those that have any cell.
+    pub(super) fn rules(&self) -> impl Iterator<Item = RuleId> {
+        self.counts.iter().filter(|(_, it)| it.all > 0).map(|(&rule, _)| rule)
     }
 
     pub fn doubt(&mut self, outages: Outages) {
@@ -115,12 +147,11 @@ impl Cells {
             let last = self.buckets.pop().expect("there are several");
             self.spread(last);
         }
-        let (rule, binds) = (key.rule, cell.as_ref().is_some_and(Cell::binds));
-        let (adds, old) = (cell.is_some(), self.place(key, cell));
-        self.len = self.len + usize::from(adds) - usize::from(old.is_some());
-        if binds != old.as_ref().is_some_and(Cell::binds) {
-            let count = self.binding.entry(rule).or_default();
-            *count = if binds { *count + 1 } else { *count - 1 };
+        let (rule, new, old) = (key.rule, Counts::of(&key, cell.as_ref()), self.place(key.clone(), cell));
+        let before = Counts::of(&key, old.as_ref());
+        self.len = self.len + new.all - before.all;
+        if new != before {
+            self.counts.entry(rule).or_default().replace(before, new);
         }
         old
     }
@@ -231,8 +262,8 @@ impl<'de> Deserialize<'de> for Cells {
         let (rows, mut cells) = (FxHashMap::<CellKey, Cell>::deserialize(deserializer)?, Self::default());
         cells.buckets.resize_with(rows.len().div_ceil(LOAD), Bucket::default);
         cells.len = rows.len();
-        for (key, _) in rows.iter().filter(|(_, cell)| cell.binds()) {
-            *cells.binding.entry(key.rule).or_default() += 1;
+        for (key, cell) in &rows {
+            cells.counts.entry(key.rule).or_default().replace(Counts::default(), Counts::of(key, Some(cell)));
         }
         cells.spread(Bucket { rows: Arc::new(rows), ..Bucket::default() });
         Ok(cells)

@@ -244,7 +244,6 @@ fn a_full_shard_of_as_many_senders_empties_in_short_steps() {
 }
 
 #[test]
-#[should_panic(expected = "units of work in one step")]
 fn a_full_shard_expires_in_short_steps() {
     expect_short_steps_in_a_full_shard(1, "leave");
 }

@@ -32,6 +32,7 @@ mod history;
 mod keys;
 mod lab;
 mod large_clusters;
+mod largest;
 mod late_orders;
 mod layouts;
 mod leases;

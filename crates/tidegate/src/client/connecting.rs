@@ -67,7 +67,7 @@ impl Purpose {
             #[cfg(feature = "cli")]
             Self::Stop(actors, set) => {
                 // A roll leaves out those who only may join, wherever they are.
-                let recipients = set.map_or(&actors[..], |set| client.recipients(now, set)).to_vec();
+                let recipients = set.map_or_else(|| actors.to_vec(), |set| client.recipients(now, set));
                 if client.can_stop_through_relays(recipients.iter().map(|it| it.shard)) {
                     return None;
                 }

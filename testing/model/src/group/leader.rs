@@ -236,6 +236,7 @@ impl Leader {
             }
             Word::Call(call) => self.participant.handle_call(call, at),
             Word::Forsaken(_) => unreachable!("the model has no sender"),
+            Word::Void(_) => unreachable!("the model keeps an abort until its deadline"),
             Word::Applied { group, shard } => self.coordinator.handle_applied(group, shard),
         }
     }

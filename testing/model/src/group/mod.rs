@@ -56,9 +56,9 @@ impl Rule {
                 Self::VotesWaitForCommit
             }
             Committed::Say(Said { word: Word::Call(_), .. }) => Self::VerdictsWaitForCommit,
-            Committed::Say(Said { word: Word::Applied { .. } | Word::Forsaken(_), .. }) => {
-                Self::AppliedWaitsForCommit
-            }
+            Committed::Say(Said {
+                word: Word::Applied { .. } | Word::Forsaken(_) | Word::Void(_), ..
+            }) => Self::AppliedWaitsForCommit,
         }
     }
 }

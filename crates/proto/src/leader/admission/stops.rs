@@ -17,6 +17,7 @@ use crate::{
         schedule::{ActorKey, HURRIED_MAX, Item, Queue, Schedule, Stage, placeholders},
         send_ids,
     },
+    meter::{CHANGE, Slice},
     sets::sent_before,
     state::{Channel, Fence, IdFence, Op, State, StreamChange},
     stream::{Message, MessageId, Party, SHORT_DEADLINE_MAX, Slot, StreamKey, Track},
@@ -26,10 +27,12 @@ use crate::{
 /// A safety message waits for its predecessors until this share of its deadline has gone, in percent.
 const WAIT_SHARE: i64 = 40;
 const WAIT_MAX: Span = Span::millis(50);
-/// The misses that one step logs ahead of its stops, and of those that were fenced off.
-const SLICE: usize = 256;
 /// A shard keeps so many fences of late stops, beside those of senders that have messages waiting in it.
 const LATE_FENCES_MAX: usize = 4096;
+/// The misses that one step logs ahead of its stops. More are fenced off, and missed in slices.
+const AT_ONCE_MAX: usize = 256;
+/// What such a miss takes.
+const MISS_COST: usize = 4 * CHANGE;
 
 /// The actors at which messages have been fenced off, until those misses are logged.
 #[derive(Debug, Default)]
@@ -50,7 +53,7 @@ impl Superseded {
     /// Call it once in each step, before the turns.
     pub(in crate::leader) fn end_slice(&mut self, cx: &mut Context<'_>, schedule: &Schedule) {
         self.missed_at_once = 0;
-        let mut left = SLICE;
+        let mut left = Slice::begin().room(MISS_COST);
         self.actors.retain(|&slot, last| {
             for key @ (.., number) in schedule.of_actor(slot, *last).take(left) {
                 (*last, left) = (Some(key), left - 1);
@@ -117,7 +120,7 @@ pub(in crate::leader) fn make_way(
         cx.miss(schedule, number, Reason::Superseded);
         return false;
     }
-    if ahead().nth(SLICE - superseded.missed_at_once).is_some() {
+    if ahead().nth(AT_ONCE_MAX - superseded.missed_at_once).is_some() {
         if let Some((id, inbound)) = schedule.get(number).and_then(Item::message) {
             fence_earlier(cx, id.stream.party, &inbound.message, number);
         }

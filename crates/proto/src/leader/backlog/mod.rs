@@ -17,15 +17,16 @@ use std::{collections::BTreeMap, ops::Range};
 use self::channels::Channels;
 use super::{context::View, schedule::Loan};
 use crate::{
+    meter::Slice,
     state::State,
     stream::{Message, MessageId, Party, Slot, StreamKey, Track},
 };
 
-/// Slots that one step gives out in their turn, and out of it.
-pub(super) const SLICE: usize = 512;
+/// Slots that a new leader gives out at once, and that one step gives out ahead of their turn.
+const AT_ONCE: usize = 512;
 const OUT_OF_TURN: usize = 2048;
-/// Slots that one step reads.
-const READ_SLICE: usize = 8192;
+/// What reading a slot takes. It leaves half of a step to those that are given out.
+const READ_COST: usize = 2;
 /// Passing this many outcomes costs about as much as one.
 const DONE_PER_SLOT: usize = 64;
 
@@ -78,7 +79,7 @@ impl Backlog {
         // The rest of their groups should not wait for other parties' backlogs.
         for id in &provisional {
             let rest = std::iter::from_fn(|| self.next_of(view, id.stream.party, |it| !it.is_safety()));
-            urgent.extend(rest.take(SLICE - urgent.len()));
+            urgent.extend(rest.take(AT_ONCE - urgent.len()));
         }
         urgent.extend(provisional);
         for party in self.unresumed.keys().copied().collect::<Vec<_>>() {
@@ -100,7 +101,9 @@ impl Backlog {
         let all = self.unresumed.values_mut().map(|it| &mut it.channels);
         let mut unread: Vec<_> = all.filter(|it| it.unread() > 0).collect();
         unread.sort_by_key(|it| it.unread());
-        unread.into_iter().fold(READ_SLICE, |left, channels| channels.read(view.state, left));
+        unread
+            .into_iter()
+            .fold(Slice::begin().room(READ_COST), |left, channels| channels.read(view.state, left));
     }
 
     /// The next message in its turn. It may have ended, or have been given out before.

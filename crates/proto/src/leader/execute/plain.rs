@@ -13,8 +13,9 @@
 //! Those in a job are then running items, as if they had never been plain.
 //!
 //! They are admitted as soon as one has to wait for its actor, fails, is undone or is slow, and before any later
-//! arrival is accepted, or refused on one of their streams. So a stop finds its sender's earlier messages on the
-//! schedule, and no fence ever covers a plain one. One that has expired is left unrun by its job, and so admitted too.
+//! arrival is accepted, or refused on one of their streams. Only a stop of another sender and for another actor passes
+//! them, as it could have on its way. So a stop finds its sender's earlier messages on the schedule, and no fence ever
+//! covers a plain one. One that has expired is left unrun by its job, and so admitted too.
 
 use std::{ops::Range, sync::Arc};
 
@@ -27,7 +28,7 @@ use super::{
 use crate::{
     Instant, Moment, Span, UpperTime,
     leader::schedule::{Cost, Schedule},
-    stream::{INLINE_BYTES_MAX, Inbound, MESSAGE_OVERHEAD, Message, MessageId, Status, StreamKey},
+    stream::{INLINE_BYTES_MAX, Inbound, MESSAGE_OVERHEAD, Message, MessageId, Party, Status, StreamKey},
     wire::IdHash,
 };
 
@@ -104,6 +105,11 @@ impl Plain {
     pub(in crate::leader) fn is_full(&self) -> bool {
         self.waiting().len() >= BATCH_TURNS_MAX
             || self.bytes + INLINE_BYTES_MAX + MESSAGE_OVERHEAD > BYTES_MAX
+    }
+
+    /// Whether any is from this party, or for this actor.
+    pub(in crate::leader) fn concerns(&self, party: Party, slot: u32) -> bool {
+        self.messages.iter().any(|it| it.id.stream.party == party || it.inbound.message.target == slot)
     }
 
     pub(in crate::leader) fn bytes(&self) -> usize {

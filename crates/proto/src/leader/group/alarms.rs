@@ -11,6 +11,10 @@ pub(super) struct Alarm([UpperTime; 2]);
 impl Alarm {
     pub(super) const NONE: Self = Self([UpperTime::NEVER; 2]);
 
+    pub(super) fn at(time: UpperTime) -> Self {
+        Self([time, UpperTime::NEVER])
+    }
+
     pub(super) fn add(&mut self, at: UpperTime, is_patient: bool) {
         let next = &mut self.0[usize::from(is_patient)];
         *next = at.min(*next);

@@ -12,13 +12,13 @@ use crate::{
             claims::{self, Hindrances},
             stops,
         },
-        backlog,
         context::Context,
         execute::falls_in_pause,
         forgetting, link_share,
         schedule::{Cost, Schedule, TimeClaim, Unfit, WorkerPlace},
         staged::{Arrived, Whole},
     },
+    meter::{self, CHANGE, Slice},
     net::frame::Stamp,
     observe::Hold,
     state::{Alarm, FragmentQueue, Op},
@@ -181,7 +181,7 @@ impl Router {
     }
 
     fn admit_messages(&mut self, cx: &mut Context, visit: &mut Visit) {
-        let mut heard = None;
+        let (mut heard, slice) = (None, Slice::begin());
         while let Some(id @ MessageId { stream, .. }) = visit.next()
             && (heard.is_none() || self.is_open_to(cx, stream))
         {
@@ -232,6 +232,7 @@ impl Router {
                     let has_groups = self.participant.has_groups(message.target);
                     let holds_stream = self.admit(cx, id, message, &overtaken, is_forced);
                     if !cx.host.is_safety(stream) {
+                        visit.charge(if slice.is_over() { usize::MAX } else { 0 });
                         visit.charge(self.schedule.take_effort());
                         if has_groups {
                             visit.charge_for_groups(self.schedule.messages());
@@ -321,8 +322,10 @@ impl Router {
         vetted: Vetted,
         overtaken: &[(Track, u64)],
     ) -> bool {
-        self.admit_plain(cx);
         let (Vetted { priority, cost }, party) = (vetted, id.stream.party);
+        if priority != Priority::Safety || self.executor.plain.concerns(party, message.target) {
+            self.admit_plain(cx);
+        }
         let (is_safety, is_in_order) =
             (priority == Priority::Safety, self.resume_ahead_of(cx, party, &message, u64::MAX));
         if !is_in_order && !is_safety {
@@ -618,8 +621,8 @@ impl Router {
             return;
         }
         self.backlog.begin_step(cx.view());
-        let (mut spent, mut lender) = (0, self.backlog.lender.take());
-        while spent < backlog::SLICE
+        let (slice, mut lender) = (Slice::begin(), self.backlog.lender.take());
+        while slice.takes(CHANGE)
             && let Some((id, loan)) = lender.take().or_else(|| Some((self.backlog.next(cx.view())?, None)))
         {
             if let Some(mut loan) = loan.or_else(|| self.inherited_loan(cx, id)) {
@@ -628,7 +631,7 @@ impl Router {
                 break;
             }
             self.resume(cx, id);
-            spent += 1 + self.schedule.take_effort();
+            meter::add(self.schedule.take_effort() * CHANGE);
         }
         cx.urgency.again_if(!self.backlog.is_empty());
     }

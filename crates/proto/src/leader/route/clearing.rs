@@ -10,16 +10,13 @@ use super::Router;
 use crate::{
     Instant, Span,
     leader::{context::Context, schedule::ActorKey},
+    meter::{self, CHANGE, Slice},
     rules::Scan,
     state::{Life, Op},
 };
 
 /// Their timers and cells are found only by looking at all of the shard's, so that is done for many actors at once.
 const CLEAR_EVERY: Span = Span::millis(50);
-/// The changes of each kind that one step logs.
-const SLICE: usize = 512;
-/// The cells that one tick looks at.
-const LOOKED_AT_MAX: usize = 8192;
 
 #[derive(Debug, Default)]
 pub(super) struct Clearing {
@@ -60,7 +57,7 @@ impl Router {
             self.scan_cells(cx);
             self.rules.tend_farewells(cx, &mut self.schedule);
             let Clearing { parting, cleared, .. } = &mut self.clearing;
-            for slot in Vec::from_iter(parting.drain(..parting.len().min(LOOKED_AT_MAX))) {
+            for slot in Vec::from_iter(parting.drain(..parting.len().min(Slice::begin().room(2)))) {
                 if self.rules.awaits_farewell(slot) {
                     parting.push_back(slot)
                 } else {
@@ -68,7 +65,8 @@ impl Router {
                 }
             }
         }
-        for _ in 0..SLICE {
+        let slice = Slice::begin();
+        while !self.clearing.cleared.is_empty() && slice.takes(2 * CHANGE) {
             let Some(slot) = self.clearing.cleared.pop_front() else { break };
             self.clearing.begun.remove(&slot);
             self.record(cx, Op::Life { slot, life: Life::Cleared });
@@ -79,8 +77,8 @@ impl Router {
     }
 
     fn dismiss_slice(&mut self, cx: &mut Context) {
-        for _ in 0..SLICE {
-            let Some(&slot) = self.clearing.with_items.front() else { return };
+        let slice = Slice::begin();
+        while let Some(&slot) = self.clearing.with_items.front().filter(|_| slice.takes(CHANGE)) {
             self.clearing.dismissed = self.schedule.of_actor(slot, self.clearing.dismissed).next();
             match self.clearing.dismissed {
                 Some((.., number)) => self.dismiss(cx, number),
@@ -94,18 +92,15 @@ impl Router {
         if scan.is_none() && !with_cells.is_empty() {
             *scan = Some((cx.state().cells.scan(), std::mem::take(with_cells)));
         }
-        let (mut orphans, mut looked_at) = (Vec::new(), 0);
-        while let Some((at, slots)) =
-            scan.as_mut().filter(|_| orphans.len() < SLICE && looked_at < LOOKED_AT_MAX)
-        {
+        let (mut orphans, slice) = (Vec::new(), Slice::begin());
+        while let Some((at, slots)) = scan.as_mut().filter(|_| slice.takes(1)) {
             let Some(keys) = cx.state().cells.next_keys(at) else {
                 parting.extend(slots.drain(..));
                 *scan = None;
                 break;
             };
-            looked_at += 1;
-            let keys = keys.inspect(|_| looked_at += 1);
-            orphans.extend(keys.filter(|key| self.rules.is_orphan(cx.view(), key)).cloned());
+            let found = keys.inspect(|_| meter::add(1)).filter(|key| self.rules.is_orphan(cx.view(), key));
+            orphans.extend(found.inspect(|_| meter::add(2 * CHANGE)).cloned());
         }
         for key in orphans {
             if cx.state().cells.get(&key).is_some() {

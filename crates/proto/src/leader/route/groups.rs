@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Router;
 use crate::{
     Address, Lane, Reason, ShardId, Span, Term, UpperTime,
-    group::{GroupId, GroupMessage, Vote, Word},
+    group::{GroupId, GroupMessage, Order, Verdict, Vote, Word},
     leader::{
         commits::AfterCommit,
         context::Context,
@@ -19,6 +19,7 @@ use crate::{
         schedule::{Item, LONG_TURN, Queue, Stage, Work},
         waits,
     },
+    meter::{self, CHANGE, Slice},
     net::frame::{Frame, Stamp},
     state::Op,
     stream::{Inbound, Message, MessageId, Party, Slot, Status},
@@ -27,8 +28,10 @@ use crate::{
 /// A member that has been told to go is due this soon, just after the turns that go ahead of it.
 const DUE_IN: Span = Span::millis(1);
 
-/// Groups of earlier leaders that are taken on in one tick.
-const RESUMED_MAX: usize = 256;
+/// What it takes to take on one group of an earlier leader.
+const RESUME_COST: usize = 4 * CHANGE;
+/// Likewise to vet a member and enter it in its actor's calendar.
+const JOIN_COST: usize = 6 * CHANGE;
 
 /// A method would borrow the participant too.
 macro_rules! around {
@@ -58,8 +61,9 @@ impl Router {
     }
 
     pub(super) fn resume_groups(&mut self, cx: &mut Context) {
-        let left = self.unresumed_groups.len().saturating_sub(RESUMED_MAX);
+        let left = self.unresumed_groups.len().saturating_sub(Slice::begin().room(RESUME_COST));
         for group in self.unresumed_groups.drain(left..).collect::<Vec<_>>() {
+            meter::add(RESUME_COST);
             self.resume_group(cx, group);
         }
         if left == 0 {
@@ -89,9 +93,22 @@ impl Router {
     }
 
     pub(super) fn handle_call(&mut self, cx: &mut Context, call: crate::group::Call) {
-        let at = present(cx);
+        let (at, group) = (present(cx), call.group);
+        let missed_by = match call.what {
+            Order::Verdict { coordinator, verdict: Verdict::Abort(Status::Missed(_)) } => Some(coordinator),
+            _ => None,
+        };
         self.participant.handle_call(call, &at);
         self.carry_out_groups(cx);
+        if let Some(coordinator) =
+            missed_by.filter(|_| !self.participant.knows(group) && self.backlog.is_empty())
+        {
+            say_after_commit(cx, coordinator, Word::Applied { group, shard: cx.shard });
+        }
+    }
+
+    pub(super) fn handle_void(&mut self, cx: &mut Context, group: GroupId) {
+        self.coordinator.handle_void(group, &present(cx));
     }
 
     pub(super) fn tell_if_forsaken(&mut self, cx: &mut Context, group: GroupId, coordinator: ShardId) {
@@ -138,6 +155,7 @@ impl Router {
         if let Some(refused) = Joiner::of(id, message, 0, Span::ZERO) {
             let at = present(cx);
             self.participant.refuse(refused, why, &at);
+            say_after_commit(cx, refused.membership.coordinator, Word::Void(refused.group));
         }
     }
 
@@ -159,6 +177,7 @@ impl Router {
         let is_stop = self.rules.stops(cx.view().actor(message.target), message.kind);
         let new = Joiner { layer: self.around(cx).layer_of(message, cost), is_stop, ..new };
         let group = new.group;
+        meter::add(JOIN_COST);
         self.participant.join(new.logged(inbound, is_inherited), &at);
         if cx.log.is_urged(id) {
             self.participant.urge(group);
@@ -173,7 +192,10 @@ impl Router {
         number: u64,
         status: &Status,
     ) {
-        let Some((group, _)) = group_of(id, message) else { return };
+        let Some((group, membership)) = group_of(id, message) else { return };
+        if !matches!(status, Status::Delivered { .. }) && self.participant.take_void(group, number) {
+            say_after_commit(cx, membership.coordinator, Word::Void(group));
+        }
         let at = present(cx);
         self.participant.leave(group, number, status, &at);
         self.executor.unpark(cx, &mut self.schedule, message.target);
@@ -261,6 +283,24 @@ impl Router {
         }
     }
 
+    /// Goes on with what large groups have left from earlier steps.
+    #[inline]
+    pub(super) fn tend_large_groups(&mut self, cx: &mut Context) {
+        if self.participant.is_behind() {
+            self.catch_up_on_groups(cx);
+        }
+    }
+
+    fn catch_up_on_groups(&mut self, cx: &mut Context) {
+        self.carry_out_groups(cx);
+        self.participant.follow_further(&present(cx));
+        self.carry_out_groups(cx);
+        let slice = Slice::begin();
+        while let Some(action) = self.participant.poll_put_off(slice) {
+            self.carry_out(cx, action);
+        }
+    }
+
     fn advance_groups(&mut self, cx: &mut Context) {
         let at = present(cx);
         self.coordinator.advance(&at);
@@ -276,88 +316,85 @@ impl Router {
 
     fn carry_out_groups(&mut self, cx: &mut Context) {
         while let Some(action) = self.coordinator.poll().or_else(|| self.participant.poll()) {
-            let (step, now) = (cx.host.net.step, cx.now.upper);
-            match action {
-                Action::Say(said) => self.send_word(cx, said),
-                Action::AfterCommit(committed) => {
-                    cx.log.after_commit(AfterCommit::Group(Box::new(committed)))
+            self.carry_out(cx, action);
+        }
+    }
+
+    fn carry_out(&mut self, cx: &mut Context, action: Action) {
+        let (step, now) = (cx.host.net.step, cx.now.upper);
+        match action {
+            Action::Say(said) => self.send_word(cx, said),
+            Action::AfterCommit(committed) => cx.log.after_commit(AfterCommit::Group(Box::new(committed))),
+            Action::Seal { at_once: true } => cx.log.seal_by(step.at_once(Lane::Prompt)),
+            Action::Seal { at_once: false } => cx.log.seal_by(step.within(Span::ZERO)),
+            Action::Record(group, decision) => self.record(cx, Op::Decision { group, decision }),
+            Action::RecordNothing => {
+                cx.log.era = cx.host.net.eras.latest();
+                self.record(cx, Op::Nothing)
+            }
+            Action::Renew { member, era } => {
+                let Some(&Item { slot, .. }) = self.schedule.get(member) else { return };
+                self.executor.renew_holder(slot, member, era);
+                self.executor.unpark(cx, &mut self.schedule, slot);
+                self.participant.stir(slot);
+            }
+            Action::Reserve { member, from, until } => {
+                let previous = self.schedule.get(member).and_then(|it| it.previous);
+                cx.urgency.hurry_if(previous.is_some());
+                // Its actor is granted only once its sender's earlier messages have run.
+                let is_message = |&it: &u64| self.schedule.get(it).is_some_and(|it| !it.is_member());
+                self.schedule.lend(now, previous.filter(is_message), from);
+                self.schedule.postpone(now, member, until);
+                self.schedule.pin(now, member, from, until);
+            }
+            Action::Expect => self.executor.expect_pressing(step.now),
+            Action::Run(member) => {
+                let Some(&Item { slot, cost, .. }) = self.schedule.get(member) else { return };
+                if self
+                    .schedule
+                    .get(member)
+                    .and_then(group_of_item)
+                    .is_some_and(|it| self.participant.may_pass(it.0))
+                {
+                    self.executor.let_member_pass(slot, member);
                 }
-                Action::Seal { at_once: true } => cx.log.seal_by(step.at_once(Lane::Prompt)),
-                Action::Seal { at_once: false } => cx.log.seal_by(step.within(Span::ZERO)),
-                Action::Record(group, decision) => self.record(cx, Op::Decision { group, decision }),
-                Action::RecordNothing => {
-                    cx.log.era = cx.host.net.eras.latest();
-                    self.record(cx, Op::Nothing)
-                }
-                Action::Renew { member, era } => {
-                    let Some(&Item { slot, .. }) = self.schedule.get(member) else { continue };
-                    self.executor.renew_holder(slot, member, era);
-                    self.executor.unpark(cx, &mut self.schedule, slot);
-                    self.participant.stir(slot);
-                }
-                Action::Reserve { member, from, until } => {
-                    let previous = self.schedule.get(member).and_then(|it| it.previous);
-                    cx.urgency.hurry_if(previous.is_some());
-                    // Its actor is granted only once its sender's earlier messages have run.
-                    let is_message = |&it: &u64| self.schedule.get(it).is_some_and(|it| !it.is_member());
-                    self.schedule.lend(now, previous.filter(is_message), from);
-                    self.schedule.postpone(now, member, until);
-                    self.schedule.pin(now, member, from, until);
-                }
-                Action::Expect => self.executor.expect_pressing(step.now),
-                Action::Run(member) => {
-                    let Some(&Item { slot, cost, .. }) = self.schedule.get(member) else { continue };
-                    if self
-                        .schedule
-                        .get(member)
-                        .and_then(group_of_item)
-                        .is_some_and(|it| self.participant.may_pass(it.0))
-                    {
-                        self.executor.let_member_pass(slot, member);
-                    }
-                    self.let_pass(cx, slot, true);
-                    self.schedule.visit(now, member);
-                    self.schedule.postpone(now, member, now + cost);
-                    self.schedule.pin(
-                        now,
-                        member,
-                        now,
-                        self.schedule.soonest(now, member, now + cost + DUE_IN),
-                    );
-                    self.schedule.wake(member);
-                    self.executor.press(cx);
-                }
-                Action::Resolve { member, counts } => self.resolve(cx, member, counts),
-                Action::End(member, status) => self.end(cx, member, status),
-                Action::Expire(member) => {
-                    waits::expire(cx, &mut self.schedule, member);
-                    self.route(cx);
-                }
-                Action::Accept(member) => {
-                    let Some(item) = self.schedule.get(member) else { continue };
-                    let Some(((id, _), (group, _))) = item.message().zip(group_of_item(item)) else {
-                        continue;
-                    };
-                    let accepted = Frame::group(cx.shard, GroupMessage::Accepted(group.ticket));
-                    cx.host.net.send_to(id.stream.party, step.at_once(Lane::Lazy), accepted);
-                }
-                // A group that a rule has gathered has no sender.
-                Action::Remind { group, .. } if group.term != Term(0) => {}
-                Action::Remind { group, heard, is_repeat } => {
-                    let sender = match group.from {
-                        Address::Actor(sender) => Party::Shard(sender.shard),
-                        Address::Client { client, .. } => Party::Client(client),
-                        Address::Endpoint(_) => continue,
-                    };
-                    let to = if let Party::Shard(shard) = sender { shard } else { cx.shard };
-                    let answer_to = is_repeat.then_some(cx.shard);
-                    let incomplete = Frame::group(to, GroupMessage::Incomplete { group, heard, answer_to });
-                    cx.host.net.send_to(sender, step.at_once(Lane::Prompt), incomplete);
-                }
-                Action::EndEra(era) => {
-                    cx.host.net.eras.end(era);
-                    cx.log.era = cx.host.net.eras.latest();
-                }
+                self.let_pass(cx, slot, true);
+                self.schedule.visit(now, member);
+                self.schedule.postpone(now, member, now + cost);
+                self.schedule.pin(now, member, now, self.schedule.soonest(now, member, now + cost + DUE_IN));
+                self.schedule.wake(member);
+                self.executor.press(cx);
+            }
+            Action::Resolve { member, counts } => self.resolve(cx, member, counts),
+            Action::End(member, status) => self.end(cx, member, status),
+            Action::Expire(member) => {
+                waits::expire(cx, &mut self.schedule, member);
+                self.route(cx);
+            }
+            Action::Accept(member) => {
+                let Some(item) = self.schedule.get(member) else { return };
+                let Some(((id, _), (group, _))) = item.message().zip(group_of_item(item)) else {
+                    return;
+                };
+                let accepted = Frame::group(cx.shard, GroupMessage::Accepted(group.ticket));
+                cx.host.net.send_to(id.stream.party, step.at_once(Lane::Lazy), accepted);
+            }
+            // A group that a rule has gathered has no sender.
+            Action::Remind { group, .. } if group.term != Term(0) => {}
+            Action::Remind { group, heard, is_repeat } => {
+                let sender = match group.from {
+                    Address::Actor(sender) => Party::Shard(sender.shard),
+                    Address::Client { client, .. } => Party::Client(client),
+                    Address::Endpoint(_) => return,
+                };
+                let to = if let Party::Shard(shard) = sender { shard } else { cx.shard };
+                let answer_to = is_repeat.then_some(cx.shard);
+                let incomplete = Frame::group(to, GroupMessage::Incomplete { group, heard, answer_to });
+                cx.host.net.send_to(sender, step.at_once(Lane::Prompt), incomplete);
+            }
+            Action::EndEra(era) => {
+                cx.host.net.eras.end(era);
+                cx.log.era = cx.host.net.eras.latest();
             }
         }
     }
@@ -490,6 +527,15 @@ impl Router {
         self.schedule.set_alarm(number, cx.timeline.when_upper(expires), false);
         rules::wake_now(cx, &mut self.schedule, number);
     }
+}
+
+/// For what only lets a coordinator forget.
+fn say_after_commit(cx: &mut Context, to: ShardId, word: Word) {
+    cx.log.after_commit(AfterCommit::Group(Box::new(Committed::Say(Said {
+        to,
+        word,
+        post: Post::WithTick,
+    }))));
 }
 
 fn present(cx: &Context) -> Present {

@@ -14,12 +14,10 @@ use crate::{
         context::{Context, View},
         schedule::{Item, Schedule},
     },
+    meter::{self, Slice},
     rules::{Gate, READ_AT_ONCE_MAX},
     state::{GuardChange, Op},
 };
-
-/// The reasons that one tick logs.
-const SLICE: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Holds {
@@ -60,8 +58,8 @@ impl Holds {
     /// Call it at each tick.
     pub(super) fn log(&mut self, cx: &mut Context, schedule: &Schedule) {
         let since = cx.host.net.now() - cx.host.net.step.tick;
-        let mut left = SLICE;
-        while left > 0
+        let slice = Slice::begin();
+        while slice.takes(1)
             && let Some((_, number)) = self.order.pop_front_if(|(at, _)| *at <= since)
         {
             if let Some(Some(reason)) = self.reasons.remove(&number)
@@ -69,7 +67,7 @@ impl Holds {
                 && cx.has_log_room()
             {
                 cx.log.record(Op::Guard(GuardChange::Holds { id, reason: Some(Box::new(reason)) }));
-                left -= 1;
+                meter::add(4 * meter::CHANGE);
             }
         }
     }

@@ -5,11 +5,12 @@ use std::{
     collections::{BTreeSet, BinaryHeap},
 };
 
-use crate::{Instant, net::Step};
+use crate::{Instant, meter::Slice, net::Step};
 
-const DEADLINES_SLICE: usize = 1024;
-/// Of the other alarms, most of which only wake an item. A whole backlog may have one release.
-const ALARMS_SLICE: usize = 4096;
+/// What ringing an alarm takes, beside what that does to its item.
+const RING_COST: usize = 2;
+/// Deadlines that a tick looks at, to drop those whose messages have gone.
+const SWEPT_MIN: usize = 1024;
 /// So few deadlines are not worth a search.
 const DEADLINES_SPARE: usize = 4096;
 
@@ -26,12 +27,10 @@ pub(super) struct Alarms {
     deadlines: BTreeSet<(Instant, u64)>,
     /// Where the search for those whose messages have gone goes on.
     swept_to: Option<(Instant, u64)>,
-    /// The last tick, and how many more of its deadlines this step may look at.
     ticked_at: Instant,
-    deadlines_left: usize,
-    /// How many of the other alarms this step has rung, and whether it rings those that wait for a tick.
-    rung: usize,
+    /// Whether this step rings those that wait for a tick, and whether it has left some that are due.
     is_ticking: bool,
+    is_cut_short: bool,
 }
 
 impl Alarms {
@@ -64,8 +63,8 @@ impl Alarms {
 
     /// Call it once in each step, before polling. `expires` knows the `messages` messages that wait.
     pub(super) fn wind(&mut self, step: Step, messages: usize, expires: impl Fn(u64) -> Option<Instant>) {
-        self.is_ticking = step.on_tick || self.is_ticking && self.rung == ALARMS_SLICE;
-        (self.deadlines_left, self.rung) = (DEADLINES_SLICE, 0);
+        self.is_ticking = step.on_tick || self.is_ticking && self.is_cut_short;
+        self.is_cut_short = false;
         if !step.on_tick {
             return;
         }
@@ -82,7 +81,7 @@ impl Alarms {
     /// Its slice outgrows what the tick adds.
     fn sweep_deadlines(&mut self, waits: impl Fn(u64) -> bool) {
         let mut rest = self.deadlines.range(self.swept_to.unwrap_or((Instant::LONG_AGO, 0))..).copied();
-        let slice = rest.by_ref().take(DEADLINES_SLICE + 2 * self.arrived.len());
+        let slice = rest.by_ref().take(SWEPT_MIN + 2 * self.arrived.len());
         let gone = Vec::from_iter(slice.filter(|alarm| !waits(alarm.1)));
         self.swept_to = rest.next();
         gone.iter().for_each(|alarm| _ = self.deadlines.remove(alarm));
@@ -92,23 +91,27 @@ impl Alarms {
         self.deadlines.first().is_some_and(|alarm| alarm.0 <= self.ticked_at)
     }
 
-    /// An item whose alarm has rung, and whether that was an exact one.
-    pub(super) fn poll(&mut self, step: Step) -> Option<(u64, bool)> {
-        if self.deadlines_left > 0 && self.has_deadline_due() {
-            self.deadlines_left -= 1;
-            return self.deadlines.pop_first().map(|alarm| (alarm.1, false));
-        }
+    /// An item whose alarm has rung, and whether that was an exact one. A stop's may be among those, so they have
+    /// the end of a slice that a backlog's deadlines would fill.
+    pub(super) fn poll(&mut self, step: Step, slice: Slice) -> Option<(u64, bool)> {
         let exact = [true, false].into_iter().find(|&exact| {
-            self.rung < ALARMS_SLICE
-                && (exact || self.is_ticking)
+            (exact || self.is_ticking)
                 && self.set[usize::from(exact)].peek().is_some_and(|alarm| alarm.0.0 <= step.now)
-        })?;
-        self.rung += 1;
-        self.set[usize::from(exact)].pop().map(|alarm| (alarm.0.1, exact))
+        });
+        if exact.is_none() && !self.has_deadline_due() {
+            return None;
+        } else if !slice.takes(RING_COST) {
+            self.is_cut_short = true;
+            return None;
+        }
+        match exact.filter(|&exact| !self.has_deadline_due() || exact && slice.is_ending()) {
+            Some(exact) => self.set[usize::from(exact)].pop().map(|alarm| (alarm.0.1, exact)),
+            None => self.deadlines.pop_first().map(|alarm| (alarm.1, false)),
+        }
     }
 
     pub(super) fn next(&self) -> Instant {
-        if self.has_deadline_due() || self.rung == ALARMS_SLICE {
+        if self.has_deadline_due() || self.is_cut_short {
             return Instant::LONG_AGO;
         }
         self.set[1].peek().map_or(Instant::NEVER, |alarm| alarm.0.0)

@@ -17,6 +17,9 @@ use crate::{
     Instant, Moment, Part, Priority, Span, Timeline, UpperTime, job::large_turns::PiecePace, wire::GroupId,
 };
 
+/// Entries of items that are no longer ready, which one look for the next passes over.
+const STALE_MAX: usize = 2048;
+
 /// A long turn does not pass more rigid bookings than this, whatever they are.
 const PASSED_MAX: usize = 256;
 /// A best-effort message is tested against so many of its sender's later ones, and if it is dear against so many others.
@@ -91,7 +94,9 @@ impl Schedule {
     /// `wants_more` of a rule's line, that lets no other item go until [`end_batch`](Self::end_batch).
     #[inline]
     pub(in crate::leader) fn take(&mut self, id: WorkerId, wants_more: bool) -> Option<u64> {
-        while let Some(Reverse((due, number))) = self.workers[id.at()].ready.pop() {
+        // A whole backlog may have gone while it was listed.
+        for _ in 0..STALE_MAX {
+            let Reverse((due, number)) = self.workers[id.at()].ready.pop()?;
             let is_current =
                 |item: &&mut Item| (item.stage, item.due, item.place.worker) == (Stage::Ready, due, id);
             let Some(item) = self.items.get_mut(number).filter(is_current) else { continue };

@@ -23,11 +23,11 @@ use super::{
     plan::Need,
     shares::Rank,
 };
-use crate::{Part, Reason, Span, UpperTime, net::Step};
+use crate::{Part, Reason, Span, UpperTime, meter::Slice, net::Step};
 
-/// The messages that one step suspends.
-const SUSPENDED_MAX: usize = 1024;
-/// Those that one tick resumes ahead of their turns. Their queue may well be held again before the next.
+/// What suspending a message takes, beside what its worker's plan counts.
+const SUSPEND_COST: usize = 4;
+/// The messages that one tick resumes ahead of their turns. Their queue may well be held again before the next.
 const RESUMED_MAX: usize = 512;
 /// To give this many their own deadlines back costs about as much as to resume one.
 const REPAID_PER_RESUMED: usize = 16;
@@ -161,7 +161,8 @@ impl Schedule {
     }
 
     fn suspend_slice(&mut self, now: UpperTime) {
-        for _ in 0..SUSPENDED_MAX {
+        let slice = Slice::begin();
+        while slice.takes(SUSPEND_COST) {
             if let Some(&queue) = self.suspensions.suspending.front() {
                 if self.suspend_next(queue).is_none() {
                     self.suspensions.suspending.pop_front();
@@ -277,7 +278,7 @@ impl Schedule {
     }
 
     fn resume_slice(&mut self, now: UpperTime) {
-        for _ in 0..RESUMED_MAX {
+        for _ in Slice::begin().of(SUSPEND_COST, 0..RESUMED_MAX) {
             let Some(queue) = self.suspensions.resuming.pop_front() else { return };
             self.suspension(queue).into_iter().for_each(|it| it.is_resuming = false);
             if (0..REPAID_PER_RESUMED).any(|_| self.repay_next(queue).is_none()) {

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     REPEAT, holders, holds, leavers,
-    lists::{is_edited, is_fixed, members, note_list, note_shards, sets, shards, shards_ever, slots},
+    lists::{is_edited, is_fixed, members, note_list, note_shards, shards, shards_ever, slots},
     moves, say, stops,
 };
 use crate::{
@@ -53,46 +53,61 @@ struct Question {
     has_others: bool,
 }
 
+/// What the search of each set needs to know of the shard.
+pub(super) struct Search {
+    has_run: bool,
+    has_endpoints: bool,
+    /// The lowest shard that has run, if it is below this one.
+    eldest: Option<ShardId>,
+}
+
+impl Search {
+    pub(super) fn new(view: View, has_run: bool) -> Self {
+        let eldest = (0..view.shard.0).map(ShardId).find(|&shard| view.host.register.has_run(shard));
+        Self { has_run, has_endpoints: holds::has_endpoints(view), eldest }
+    }
+}
+
 impl Additions {
-    pub(super) fn begin(&mut self, cx: &mut Context, has_run: bool) {
-        let (cluster, has_endpoints) = (cx.host.net.cluster.clone(), holds::has_endpoints(cx.view()));
-        let eldest = (0..cx.shard.0).map(ShardId).find(|&shard| cx.host.register.has_run(shard));
-        for (set, listed, all) in sets(&cluster) {
-            let own = born(cx.view(), set, listed);
-            let known = cx.state().added.set_lists.get(&set).cloned();
-            let before = known.iter().flat_map(|it| it.slots.iter().flatten().cloned().flatten());
-            leavers::note_leavers(cx, set, before.filter(|slot| own.binary_search(slot).is_err()));
-            note_shards(
-                cx,
-                set,
-                shards(all).chain(cluster.dynamic_sets.get(&set).map(DynamicSet::primary_owner)),
-            );
-            let is_lowest = all.first().is_some_and(|it| it.shard == cx.shard);
-            let is_edit = known.as_ref().is_some_and(|it| it.slots.is_some()) || is_edited(cx.view(), set);
-            let is_new = |slot| {
-                known.as_ref().map_or(!has_run && (!is_lowest || eldest.is_some()), |it| !it.has(slot))
+    /// Opens a question if the set has new machines here. `listed` are its members in the file, and `all` who may be any.
+    pub(super) fn search(
+        &mut self,
+        cx: &mut Context,
+        search: &Search,
+        set: SetId,
+        (listed, all): (&[ActorId], &[ActorId]),
+    ) {
+        let &Search { has_run, has_endpoints, eldest } = search;
+        let own = born(cx.view(), set, listed);
+        crate::meter::add(own.len() * 4);
+        let known = cx.state().added.set_lists.get(&set).cloned();
+        let before = known.iter().flat_map(|it| it.slots.iter().flatten().cloned().flatten());
+        leavers::note_leavers(cx, set, before.filter(|slot| own.binary_search(slot).is_err()));
+        let primary_owner = super::spec(cx.view(), set).map(DynamicSet::primary_owner);
+        note_shards(cx, set, shards(all).chain(primary_owner));
+        let is_lowest = all.first().is_some_and(|it| it.shard == cx.shard);
+        let is_edit = known.as_ref().is_some_and(|it| it.slots.is_some()) || is_edited(cx.view(), set);
+        let is_new =
+            |slot| known.as_ref().map_or(!has_run && (!is_lowest || eldest.is_some()), |it| !it.has(slot));
+        let is_machine = |slot| {
+            cx.state().actors.contains_key(&slot)
+                && (holds::needs_hold(cx.view(), slot) || needs_default_stops(cx.view(), set, slot))
+        };
+        let (new, old): (Vec<_>, Vec<_>) =
+            own.into_iter().partition(|&slot| is_new(slot) && is_machine(slot));
+        note_list(cx, set, (is_edit || new.is_empty() || !has_endpoints).then_some(&old));
+        // Without an endpoint they move nothing, and stay new until an edit brings one.
+        if has_endpoints && !new.is_empty() {
+            let unheard = match is_edit {
+                true => shards_ever(cx.view(), set).collect(),
+                false => shards(all).take(1).chain(eldest).collect(),
             };
-            let is_machine = |slot| {
-                cx.state().actors.contains_key(&slot)
-                    && (holds::needs_hold(cx.view(), slot) || needs_default_stops(cx.view(), set, slot))
-            };
-            let (new, old): (Vec<_>, Vec<_>) =
-                own.into_iter().partition(|&slot| is_new(slot) && is_machine(slot));
-            note_list(cx, set, (is_edit || new.is_empty() || !has_endpoints).then_some(&old));
-            // Without an endpoint they move nothing, and stay new until an edit brings one.
-            if has_endpoints && !new.is_empty() {
-                let unheard = match is_edit {
-                    true => shards_ever(cx.view(), set).collect(),
-                    false => shards(all).take(1).chain(eldest).collect(),
-                };
-                let (machines, asked_at) = (new.into_iter().collect(), cx.now.lower);
-                self.open
-                    .insert(set, Question { machines, unheard, is_edit, asked_at, ..Question::default() });
-            }
-            // Those that have started first need not wait for their next question.
-            for shard in shards(all).skip(1).filter(|_| is_lowest && !has_run) {
-                answer(cx, set, shard);
-            }
+            let (machines, asked_at) = (new.into_iter().collect(), cx.now.lower);
+            self.open.insert(set, Question { machines, unheard, is_edit, asked_at, ..Question::default() });
+        }
+        // Those that have started first need not wait for their next question.
+        for shard in shards(all).skip(1).filter(|_| is_lowest && !has_run) {
+            answer(cx, set, shard);
         }
     }
 

@@ -111,6 +111,12 @@ impl Sets {
         }
     }
 
+    /// From now on only what the survey has found holds them.
+    pub(super) fn free_born(&mut self, slots: std::ops::Range<u32>) {
+        self.births.unstopped.start = slots.end;
+        self.checks.freed.extend(slots);
+    }
+
     #[cold]
     fn take_next_step(&mut self, cx: &mut Context) {
         let Some(mut new) = grown(cx.view()).filter(|_| cx.has_log_room()) else { return };
@@ -124,15 +130,18 @@ impl Sets {
         } else if fencing.is_done() && (new.moved >= due_move || new.fence >= new.reach) {
             let slots = new.born..due.clamp(new.born, new.born + BIRTHS_MAX);
             (new.born, new.is_settled) = (slots.end, false);
-            if new.moved < due_move {
+            let has_moves = new.moved < due_move;
+            if has_moves {
                 new.moved = due_move;
                 // The checks read that. The births count only with their stops.
                 note(cx, Grown { born: slots.start, ..new });
             }
-            self.births.unstopped.start = slots.end;
-            self.checks.freed.extend(slots.clone());
-            give_birth(cx, slots);
-            self.begin_checks(cx, true);
+            give_birth(cx, slots.clone());
+            if has_moves {
+                // Nothing but the survey holds those that have moved.
+                self.free_born(slots.clone());
+            }
+            self.begin_survey(cx, true, (!has_moves).then_some(slots));
         } else if new.fence >= new.reach {
             fencing.ask(cx);
         }

@@ -123,7 +123,7 @@ pub(super) fn knows_of_stop(view: View, set: SetId) -> bool {
     let added = &view.state.added;
     let stands = |fact: &Fact| matches!(*fact, Fact::LeftStopped(of, _) | Fact::Open(of, ..) if of == set);
     has_stopped_member(view, set)
-        || added.set_facts.keys().any(stands)
+        || added.set_facts.of_stops(set).any(|(fact, _)| stands(fact))
         || !view.state.set_stops(StopList::Standing(set)).is_empty()
         || added
             .set_chores
@@ -177,7 +177,11 @@ fn has_stopped_member(view: View, set: SetId) -> bool {
 
 /// Call it before the change by which these actors leave the set.
 pub(super) fn note_leavers(cx: &mut Context, set: SetId, slots: impl IntoIterator<Item = u32>) {
-    let (stops, slots) = (Stops::new(cx.view()), Vec::from_iter(slots));
+    let slots = Vec::from_iter(slots);
+    if slots.is_empty() {
+        return;
+    }
+    let stops = Stops::new(cx.view());
     let kinds = BTreeSet::from_iter(slots.iter().flat_map(|&slot| stops.unwatched(set, slot, &[])));
     let left = Vec::from_iter(slots.iter().flat_map(|&slot| left_holders(cx.view(), set, slot)));
     kinds.into_iter().for_each(|kind| cx.log.record(left_stopped(set, kind, cx.now)));

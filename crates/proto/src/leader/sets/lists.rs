@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use super::{is_in, spec};
+use super::{is_in_spec, spec};
+pub(super) use crate::sorted::shards;
 use crate::{
     ActorId, Cluster, SetId, ShardId,
     leader::context::{Context, View},
-    name_hash,
+    meter, name_hash,
     rules::digest,
+    sorted,
     state::{Op, SetChange, SetList},
 };
 
@@ -18,16 +20,12 @@ pub(super) fn sets(cluster: &Cluster) -> impl Iterator<Item = (SetId, &[ActorId]
 }
 
 pub(super) fn members(cluster: &Cluster, set: SetId) -> (&[ActorId], &[ActorId]) {
-    sets(cluster).find(|it| it.0 == set).map(|(_, listed, all)| (listed, all)).unwrap_or_default()
+    let dynamic = cluster.dynamic_sets.get(&set).map(|it| (&it.founders[..], &it.candidates[..]));
+    dynamic.or_else(|| cluster.fixed_set(set).map(|(_, all)| (&all[..], &all[..]))).unwrap_or_default()
 }
 
 pub(super) fn slots(actors: &[ActorId], shard: ShardId) -> impl Iterator<Item = u32> {
-    let first = actors.partition_point(|it| it.shard < shard);
-    actors[first..].iter().take_while(move |it| it.shard == shard).map(|it| it.slot)
-}
-
-pub(super) fn shards(actors: &[ActorId]) -> impl Iterator<Item = ShardId> {
-    actors.chunk_by(|a, b| a.shard == b.shard).map(|actors| actors[0].shard)
+    sorted::in_shard(actors, shard).iter().map(|it| it.slot)
 }
 
 pub(super) fn is_fixed(view: View, set: SetId) -> bool {
@@ -40,8 +38,9 @@ pub(super) fn is_in_fixed(view: View, slot: u32, set: SetId) -> bool {
 
 /// This shard's living actors whom the set's broadcasts reach.
 pub(super) fn present(view: View<'_>, set: SetId) -> impl Iterator<Item = u32> {
-    slots(members(&view.host.net.cluster, set).1, view.shard).filter(move |&slot| {
-        view.state.actors.contains_key(&slot) && (is_fixed(view, set) || is_in(view, slot, set))
+    let spec = spec(view, set);
+    meter::walk(slots(members(&view.host.net.cluster, set).1, view.shard)).filter(move |&slot| {
+        spec.is_none_or(|spec| is_in_spec(view, slot, (set, spec))) && view.state.actors.contains_key(&slot)
     })
 }
 

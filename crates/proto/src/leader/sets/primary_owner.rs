@@ -64,7 +64,7 @@ pub(super) fn hear_of_offer(cx: &mut Context, set: SetId, resume: Kind, at: Mome
         return;
     }
     note_fact(cx, Fact::Unheard(set, resume), None);
-    let lifted = cx.state().added.set_facts.iter().filter_map(|(fact, &stopped)| match *fact {
+    let lifted = cx.state().added.set_facts.of_stops(set).filter_map(|(fact, &stopped)| match *fact {
         Fact::Lifted(of, stop, its) if (of, its) == (set, resume) => Some((stop, stopped)),
         _ => None,
     });
@@ -162,7 +162,7 @@ pub(super) fn latest_stop(view: View, set: SetId, actor: ActorId) -> Moment {
 
 /// Whether a candidate may have had this stop when it was sent, and have that `other` pair in its place now.
 fn may_have_moved(view: View, set: SetId, (stop, sent): (Kind, Moment), other: (Kind, Kind)) -> bool {
-    let is_edited = view.state.added.set_facts.iter().any(|(fact, &since)| {
+    let is_edited = view.state.added.set_facts.of_stops(set).any(|(fact, &since)| {
         matches!(*fact, Fact::Takers(of, its, _) if (of, its) == (set, stop)) && may_precede(sent, since)
     });
     let has_other = |actor| view.host.rules.trips().pairs_in(set, actor).any(|own| own == other);
@@ -184,7 +184,7 @@ pub(super) fn has_stop(view: View, actor: ActorId, stop: Kind) -> bool {
 
 /// Makes the open stops hold for the trips that are declared now. Call it before they are read or ended.
 pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
-    let standing = cx.state().added.set_facts.iter().filter_map(|(&fact, &at)| match fact {
+    let standing = cx.state().added.set_facts.of_stops(set).filter_map(|(&fact, &at)| match fact {
         Fact::Stopped(of, stop) if of == set => Some((fact, stop, None, at)),
         Fact::Open(of, stop, resume) if of == set => Some((fact, stop, Some(resume), at)),
         _ => None,
@@ -239,7 +239,7 @@ fn open(cx: &mut Context, set: SetId, (stop, resume): (Kind, Kind), at: Moment) 
     };
     let facts = &cx.state().added.set_facts;
     let mut recalled: Vec<_> =
-        if known.is_none() { facts.iter().filter_map(missed_it).collect() } else { Vec::new() };
+        if known.is_none() { facts.of_stops(set).filter_map(missed_it).collect() } else { Vec::new() };
     recalled.retain(|&actor| cx.host.rules.trips().pairs_in(set, actor).any(|pair| pair == (stop, resume)));
     recalled.into_iter().for_each(|actor| recall(cx, set, actor));
     note_latest(cx, Fact::Open(set, stop, resume), at);
@@ -259,9 +259,9 @@ fn recall(cx: &mut Context, set: SetId, actor: ActorId) {
 /// Those that some candidate has in this set.
 pub(super) fn pairs_of(view: View<'_>, set: SetId) -> impl Iterator<Item = (Kind, Kind)> {
     let (trips, candidates) = (view.host.rules.trips(), candidates(view, set));
-    trips
-        .pairs()
-        .filter(move |&pair| candidates.iter().any(|&it| trips.pairs_in(set, it).any(|own| own == pair)))
+    let has =
+        move |pair| trips.stretches(candidates).any(|it| trips.pairs_in(set, it[0]).any(|own| own == pair));
+    trips.pairs().filter(move |&pair| has(pair))
 }
 
 /// Releases before 0.5.0 believed a time in the future.

@@ -23,9 +23,10 @@ impl Rechecks {
     pub(super) fn begin(&mut self, cx: &Context) {
         // A takeover is often for a stop, which goes first.
         self.look_at = cx.host.net.now() + REPEAT;
+        self.owed.clear();
         let sets = cx.host.net.cluster.dynamic_sets.iter();
         for (&set, spec) in sets.filter(|(_, spec)| spec.owners.contains(&cx.shard)) {
-            let shards = spec.candidates.chunk_by(|a, b| a.shard == b.shard).map(|actors| actors[0].shard);
+            let shards = super::lists::shards(&spec.candidates);
             self.owed.extend(shards.filter(|&it| it != cx.shard).map(|shard| (self.look_at, set, shard)));
         }
     }

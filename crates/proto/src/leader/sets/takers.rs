@@ -7,20 +7,31 @@ use std::collections::BTreeSet;
 
 use super::{
     lists,
-    primary_owner::{candidates, has_stop, note_fact, pairs_of},
+    primary_owner::{has_stop, note_fact, pairs_of},
     upgrade,
 };
 use crate::{
     ActorId, FormerFiles, Kind, LowerTime, Moment, SetId, ShardId, Trips, UpperTime,
     leader::context::{Context, View},
+    meter,
     rules::digest,
+    sorted::{self, Memo},
     state::{Fact, Op, SetChange, TripRun},
 };
 
-pub(super) fn note_takers(cx: &mut Context, set: SetId, has_run: bool) {
-    note_takers_of_stops(cx, set, has_run);
+/// The digest of those in a list that have each stop.
+pub(super) type Takers<'a> = Memo<'a, Vec<(Kind, u64)>>;
+
+/// `all` are the set's candidates.
+pub(super) fn note_takers<'a>(
+    cx: &mut Context,
+    (set, all): (SetId, &'a [ActorId]),
+    takers: &mut Takers<'a>,
+    has_run: bool,
+) {
+    let digests = takers.get(all, || digests(cx.view(), set, all));
+    note_takers_of_stops(cx, set, digests, has_run);
     let view = cx.view();
-    let all = candidates(view, set);
     let runs = lists::shards(all).map(|shard| (shard, runs(view.host.rules.trips(), set, all, shard)));
     let changed = Vec::from_iter(
         runs.filter(|(shard, runs)| view.state.added.set_trips.get(&(set, *shard)) != Some(runs)),
@@ -33,15 +44,20 @@ pub(super) fn note_takers(cx: &mut Context, set: SetId, has_run: bool) {
     changed.into_iter().for_each(|(shard, runs)| cx.log.record(Op::Set(SetChange::Trips(set, shard, runs))));
 }
 
-/// Notes when an edit has changed who has each stop, since any of them may have been moved to another trip.
-fn note_takers_of_stops(cx: &mut Context, set: SetId, has_run: bool) {
-    let view = cx.view();
+/// A candidate that has a stop has it in every set, so these depend only on the candidates.
+fn digests(view: View, set: SetId, candidates: &[ActorId]) -> Vec<(Kind, u64)> {
     let stops: BTreeSet<_> = pairs_of(view, set).map(|pair| pair.0).collect();
-    let takers = |stop| Vec::from_iter(candidates(view, set).iter().filter(|&&it| has_stop(view, it, stop)));
-    let facts = Vec::from_iter(stops.into_iter().map(|stop| Fact::Takers(set, stop, digest(&takers(stop)))));
-    let known =
-        view.state.added.set_facts.keys().filter(|it| matches!(it, Fact::Takers(of, ..) if *of == set));
-    let known: Vec<_> = known.copied().collect();
+    let stretches = || view.host.rules.trips().stretches(candidates);
+    let takers = |stop| Vec::from_iter(stretches().filter(|it| has_stop(view, it[0], stop)).flatten());
+    meter::add(candidates.len() * stops.len());
+    stops.into_iter().map(|stop| (stop, digest(&takers(stop)))).collect()
+}
+
+/// Notes when an edit has changed who has each stop, since any of them may have been moved to another trip.
+fn note_takers_of_stops(cx: &mut Context, set: SetId, digests: &[(Kind, u64)], has_run: bool) {
+    let facts = Vec::from_iter(digests.iter().map(|&(stop, digest)| Fact::Takers(set, stop, digest)));
+    let known = cx.state().added.set_facts.of_stops(set).map(|(fact, _)| fact);
+    let known = Vec::from_iter(known.filter(|it| matches!(it, Fact::Takers(..))).copied());
     let since =
         if has_run { cx.now } else { Moment { upper: UpperTime::LONG_AGO, lower: LowerTime::LONG_AGO } };
     known.iter().filter(|it| !facts.contains(it)).for_each(|&it| note_fact(cx, it, None));
@@ -75,17 +91,24 @@ fn earlier_runs(view: View, set: SetId) -> Vec<(ShardId, Vec<TripRun>)> {
         let all = lists::members(cluster, set).1;
         return lists::shards(all).map(|shard| (shard, runs(rules.trips(), set, all, shard))).collect();
     }
-    let own = view.state.added.set_trips.iter().filter(|(key, _)| key.0 == set);
-    own.map(|(key, runs)| (key.1, runs.clone())).collect()
+    let shards = (0..view.host.net.cluster.shards.len() as u32).map(ShardId);
+    meter::walk(shards)
+        .filter_map(|it| Some((it, view.state.added.set_trips.get(&(set, it))?.clone())))
+        .collect()
 }
 
 fn runs(trips: &Trips, set: SetId, candidates: &[ActorId], shard: ShardId) -> Vec<TripRun> {
     let mut runs: Vec<TripRun> = Vec::new();
-    for slot in lists::slots(candidates, shard) {
-        let pairs = BTreeSet::from_iter(trips.pairs_in(set, ActorId { shard, slot }));
-        match runs.last_mut() {
-            Some(last) if last.slots.end == slot && last.pairs == pairs => last.slots.end += 1,
-            _ => runs.push(TripRun { slots: slot..slot + 1, pairs }),
+    for stretch in trips.stretches(sorted::in_shard(candidates, shard)) {
+        let pairs = BTreeSet::from_iter(trips.pairs_in(set, stretch[0]));
+        for slots in sorted::slot_runs(stretch) {
+            meter::add(meter::CHANGE);
+            match runs.last_mut() {
+                Some(last) if last.slots.end == slots.start && last.pairs == pairs => {
+                    last.slots.end = slots.end
+                }
+                _ => runs.push(TripRun { slots, pairs: pairs.clone() }),
+            }
         }
     }
     runs

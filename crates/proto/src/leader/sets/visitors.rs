@@ -114,8 +114,7 @@ impl Visitors {
             return std::mem::take(&mut self.askers).into_iter().for_each(|(to, since)| free(cx, to, since));
         }
         let sets = cx.host.net.cluster.dynamic_sets.values().filter(|it| it.primary_owner() == cx.shard);
-        let shards =
-            sets.flat_map(|it| it.candidates.chunk_by(|a, b| a.shard == b.shard)).map(|it| it[0].shard);
+        let shards = sets.flat_map(|it| super::lists::shards(&it.candidates));
         self.untold.extend(shards.filter(|&it| it != cx.shard).map(|it| (it, Repeat::default())));
     }
 

@@ -12,6 +12,8 @@ use crate::{HORIZON, LowerTime, Moment, Settings, meter, stream::Status};
 const LAST_CALL: crate::Span = crate::Span::millis(1400);
 
 const BLOCK: u64 = 64;
+/// Of the blocks in which nothing can be given up yet, one review looks into this many. It takes the others at their word.
+const OPENED_MAX: usize = 32;
 
 /// None of a block's messages expires before these times.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +31,7 @@ pub(super) struct Blocks(BTreeMap<u64, Earliest>);
 struct Overdue {
     given_up: Vec<u64>,
     most: usize,
+    opened: usize,
     /// When the first of the others must be.
     give_up_at: LowerTime,
 }
@@ -91,6 +94,14 @@ impl Outflow {
                     next = next.min(untold + ask_after);
                 }
                 continue;
+            } else if let Some(give_up_at) =
+                earliest.map(|it| it.untold + settings.give_up_after()).filter(|&at| at > now)
+            {
+                found.opened += 1;
+                if found.opened > OPENED_MAX {
+                    (found.give_up_at, next) = (found.give_up_at.min(give_up_at), next.min(give_up_at));
+                    continue;
+                }
             }
             for (seq, flight) in self.within(block.clone()).filter(|(_, flight)| flight.told == Told::Nothing)
             {
@@ -148,7 +159,7 @@ impl Outflow {
         if let Some(it) = &mut self.stragglers {
             it.is_last_call = it.last_words.peek().is_some_and(|first| first.0.0 <= now + LAST_CALL);
         }
-        let mut found = Overdue { given_up: Vec::new(), most, give_up_at: LowerTime::NEVER };
+        let mut found = Overdue { given_up: Vec::new(), most, opened: 0, give_up_at: LowerTime::NEVER };
         let kept = if now < self.give_up_at { self.give_up_at } else { LowerTime::NEVER };
         if self.stragglers().review_aside_at <= now {
             let next = self.look_through(0..self.base, now, settings, &mut found);

@@ -1,7 +1,6 @@
 //! Open bugs. Each test demands what is promised, and is expected to fail with its bug's name.
 //! The bug's file in `journal/bugs` has the cause. Once a test passes, move it to its subject's file.
 
-mod clients;
 mod hand_overs;
 mod steps;
 mod waits;

@@ -5,18 +5,11 @@ use tidegate_sim::Processors;
 
 use crate::{
     lab::*,
+    largest::expect_short_steps,
     puppet::TINY,
     ruled_backlogs::{compiled, send, under},
     slices::Flooder,
 };
-
-/// The bound is that of the steps which are sliced.
-fn expect_short_steps(lab: &mut Lab, lasts: Span, bug: &str) {
-    lab.take_largest_step();
-    lab.run_for(lasts);
-    let largest = lab.take_largest_step();
-    assert!(largest <= 30_000, "{bug}: {largest} units of work in one step");
-}
 
 #[test]
 #[should_panic(expected = "backlogs-5")]
@@ -62,22 +55,18 @@ fn a_burst_of_bulk_deposes_no_live_leader() {
 
 #[test]
 #[should_panic(expected = "known-40")]
-fn the_first_leader_under_edited_rules_goes_through_its_keys_in_slices() {
-    let rule = |within| {
-        format!("requires = {{ message = 'leave', after = 'enter', key = 'key', within = '{within}' }}")
-    };
-    let mut lab = under(&rule("1h"), Span::micros(20));
+fn the_keys_of_a_rule_that_has_left_the_file_go_in_slices() {
+    let rule = "requires = { message = 'leave', after = 'enter', key = 'key', within = '1h' }";
+    let mut lab = under(rule, Span::micros(20));
     let flooder = Flooder::new(&mut lab);
-    for at in 0..50_000 {
+    for at in 0..100_000 {
         send(&mut lab, &flooder, planner(0, 0), "enter", control(5_000));
         if at % 100 == 0 {
             lab.run_for(ms(10));
         }
     }
     lab.run_for(Span::secs(1));
-    for (within, case) in [("1h", "with no edit"), ("2h", "known-40")] {
-        lab.set_rules(compiled(&rule(within)).1);
-        lab.nodes().for_each(|node| lab.renew_rules(node));
-        expect_short_steps(&mut lab, Span::secs(3), case);
-    }
+    lab.set_rules(compiled("requires = { message = 'leave', after = 'retire' }").1);
+    lab.nodes().for_each(|node| lab.renew_rules(node));
+    expect_short_steps(&mut lab, Span::secs(3), "known-40");
 }

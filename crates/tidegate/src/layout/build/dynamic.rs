@@ -1,6 +1,6 @@
 //! Sets that actors may join and leave.
 
-use tidegate_proto::{ActorId, CANDIDATES_MAX, DynamicSet, SetId, name_hash};
+use tidegate_proto::{ActorId, CANDIDATES_MAX, DynamicSet, SETS_MAX, SetId, name_hash};
 
 use super::{Builder, Checked, wrong};
 use crate::layout::Members;
@@ -42,6 +42,7 @@ fn extend(builder: &mut Builder, set: &Members) -> Checked {
 }
 
 fn finish(builder: &mut Builder, set: &Members) -> Checked {
+    let count = builder.cluster.dynamic_sets.len();
     let Some(spec) = builder.cluster.dynamic_sets.get_mut(&id(set)) else { return Ok(()) };
     if spec.owners.is_empty() {
         spec.owners.extend(spec.founders.iter().map(|actor| actor.shard));
@@ -53,6 +54,9 @@ fn finish(builder: &mut Builder, set: &Members) -> Checked {
         Err(wrong("may_join", problem, "name some actors near its senders in `kept_by`"))
     } else if spec.candidates.len() > CANDIDATES_MAX {
         Err(wrong("may_join", format!("at most {CANDIDATES_MAX} actors may join a set"), "name fewer"))
+    } else if count > SETS_MAX {
+        let problem = format!("at most {SETS_MAX} sets may have `may_join`, and this file has {count}");
+        Err(wrong("may_join", problem, "leave it out of the sets whose members never change"))
     } else {
         Ok(())
     }

@@ -15,10 +15,12 @@
 
 mod following;
 mod holding;
+mod large;
 mod offering;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use self::large::{ARRIVALS_PAUSE, Regard};
 use super::{
     Present,
     action::{Action, Committed, Fact, Post, Said},
@@ -117,6 +119,9 @@ struct Member {
     is_stop: bool,
     is_committed: bool,
     turn: Turn,
+    /// It has had a turn in some round.
+    has_run: bool,
+    regard: Regard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -199,6 +204,12 @@ struct Part {
     /// In the coordinator's shard: since when a client's group has been accepted, and when the client is next told.
     accepts_at: Option<(UpperTime, UpperTime)>,
     alarm: Alarm,
+    /// If it is [large], it is not reviewed before then.
+    rests_until: UpperTime,
+    /// A verdict has reached only some of its members.
+    is_following: bool,
+    /// One of them has ended without ever having had a turn.
+    is_void: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -217,8 +228,13 @@ pub struct Participant {
     blocked: BTreeSet<GroupId>,
     /// Wide groups whose commit waits for a narrow one that has gone ahead, with their rounds and verdicts.
     deferred: BTreeMap<GroupId, (u32, Verdict)>,
+    /// The groups that are or were [large] here, and those of them that a verdict has yet to reach whole.
+    large: BTreeSet<GroupId>,
+    following: BTreeMap<GroupId, (u32, Verdict)>,
     alarms: Alarms,
     actions: VecDeque<Action>,
+    /// Of large groups. They only hurry members, or move their bookings.
+    put_off: VecDeque<(GroupId, Action)>,
 }
 
 /// One group, while the participant brings it up to date.
@@ -227,6 +243,7 @@ struct Reviewing<'a, S> {
     me: (ShardId, Term),
     calendars: &'a BTreeMap<u32, Calendar>,
     actions: &'a mut VecDeque<Action>,
+    put_off: &'a mut VecDeque<(GroupId, Action)>,
     speeds: Speeds,
     may_dawdle: bool,
     around: &'a S,
@@ -248,13 +265,16 @@ impl Participant {
             stirred,
             blocked,
             deferred: BTreeMap::new(),
+            large: BTreeSet::new(),
+            following: BTreeMap::new(),
             alarms,
             actions,
+            put_off: VecDeque::new(),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.parts.is_empty() && !self.is_stale()
+        self.parts.is_empty() && !self.is_stale() && !self.is_behind()
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -292,7 +312,13 @@ impl Participant {
             is_stop: new.is_stop,
             is_committed,
             turn: Turn::None,
+            has_run: new.is_inherited,
+            regard: Regard::Unknown,
         });
+        if part.is_large() {
+            self.large.insert(new.group);
+            part.rests_until = at.now.upper + ARRIVALS_PAUSE;
+        }
         (part.opens, part.expires) = (part.opens.max(new.opens), part.expires.min(new.expires));
         (part.priority, part.has_news) = (part.priority.min(new.priority), true);
         part.is_promised |= new.is_promised;
@@ -317,6 +343,18 @@ impl Participant {
             )));
         }
         self.stale.insert(new.group);
+        self.note_change(actor);
+    }
+
+    /// Whether this member's end would be the shard's first proof that its group can never commit.
+    pub(crate) fn take_void(&mut self, group: GroupId, number: u64) -> bool {
+        let Some(part) = self.parts.get_mut(&group).filter(|it| !it.is_void) else { return false };
+        part.is_void = part.position(number).is_some_and(|at| !part.members[at].has_run);
+        part.is_void
+    }
+
+    pub(crate) fn knows(&self, group: GroupId) -> bool {
+        self.parts.contains_key(&group)
     }
 
     /// A member has ended with this status.
@@ -352,6 +390,7 @@ impl Participant {
         if part.members.is_empty() {
             self.alarms.replace(group, &mut part.alarm, Alarm::NONE);
             self.parts.remove(&group);
+            self.large.remove(&group);
         }
     }
 
@@ -391,6 +430,7 @@ impl Participant {
     pub fn stir(&mut self, actor: u32) {
         if self.has_groups(actor) {
             self.stirred.insert(actor);
+            self.note_change(actor);
         }
     }
 
@@ -504,7 +544,13 @@ impl Participant {
     }
 
     fn review(&mut self, group: GroupId, around: &impl Surroundings, at: &Present) {
+        if !self.large.is_empty() && !self.prepare_review(group, around, at) {
+            return;
+        }
         let Some(part) = self.parts.get_mut(&group) else { return };
+        if part.is_following {
+            return self.alarms.replace(group, &mut part.alarm, Alarm::NONE);
+        }
         let speeds = self.pace.speeds(at, &part.membership, around.round_trip(part.membership.coordinator));
         let (me, calendars, actions) = ((self.shard, self.term), &self.calendars, &mut self.actions);
         let mut reviewing = Reviewing {
@@ -512,6 +558,7 @@ impl Participant {
             me,
             calendars,
             actions,
+            put_off: &mut self.put_off,
             speeds,
             may_dawdle: self.hurried_until < at.now.upper,
             around,
@@ -585,6 +632,9 @@ impl Part {
             gave_way_at: UpperTime::LONG_AGO,
             accepts_at: None,
             alarm: Alarm::NONE,
+            rests_until: UpperTime::LONG_AGO,
+            is_following: false,
+            is_void: false,
         }
     }
 
@@ -609,8 +659,8 @@ impl Part {
         self.claim = claim;
         for (actor, member, _) in self.places() {
             calendars.entry(actor).or_default().set(member, claim);
-            stirred.insert(actor);
         }
+        stirred.extend(self.reviewed_places().map(|(actor, ..)| actor));
     }
 
     fn drop_claim_if_queued(&mut self, calendars: &mut BTreeMap<u32, Calendar>, stirred: &mut BTreeSet<u32>) {
@@ -648,6 +698,7 @@ impl Part {
     fn is_cleared(&self, member: &Member) -> bool {
         matches!(self.stage, Stage::Begun { is_inherited: false, .. })
             && member.turn == Turn::None
+            && !self.is_following
             && (!self.membership.ordered || self.cleared.0 == self.attempt && member.index <= self.cleared.1)
     }
 

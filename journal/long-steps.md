@@ -1,0 +1,52 @@
+# Long steps: one meter, and what had to be sliced
+
+## The problem
+
+A stop waits for the step that is under way, at up to three stages, and followers depose a leader that keeps one waiting for 4 ms. The successor often begins the same step. Twelve open bugs had that cause. Earlier fixes had each given one loop a cap of its own, such as 512 timers or 4,096 alarms. The caps added up in a step that met several, and a new loop had none.
+
+## How the steps were found
+
+A temporary build logged each call to the protocol that took over 1.2 ms, and `perf` samples were matched against those times. The host was shared and at a load of 60 to 80, so single times are inflated, and only the shares are sound.
+
+| Case | Samples in long steps | Where |
+|---|---|---|
+| Ordered groups of 4,096 | 6,841 | 79% in the review after each turn, which asked for every member's outlook; 17% in rewriting every member's claim |
+| 1,000 sets of 1,260, and `apply` | 15,644 | 67% in a new leader's look at sets times candidates, in steps of 100 to 280 ms; 12% in making rolls |
+| A turn that publishes 30 MB | 79 | Each follower took 75 ms to decode and copy the records, and the leader 26 ms to encode them |
+
+In the simulator, a backtrace was printed whenever a step passed a count.
+
+## One meter
+
+`meter.rs` already counted work for the simulator. It now also ends it: each step has a budget of 12,000 units, a sliced task gets what is left of that, and at least 1,000 so that none starves.
+
+| Option | Why not |
+|---|---|
+| A clock | The simulator's steps take no time, so it would not slice as a node does. |
+| A thread for stops | They share the log, the state and the schedule with all else. |
+| A budget of 16,000 | Tried first. A simulated client steps twice in one wake, and reached 32,704. |
+
+It replaces the caps of alarms and deadlines, suspensions, retired actors' items and cells, inherited reports, sends, messages and groups, timers, fenced backlogs and rules' reasons. It also ends admission, a sender's giving up, and a follower's applying of entries. Caps that set a *rate* stay, such as the 2,048 messages that a leader gives up in a millisecond.
+
+## What each case needed
+
+| Case | Chosen | Weighed |
+|---|---|---|
+| [A large group](bugs/0.8.0/core-5.md) | A review looks at 128 members, and at those whose actors have other work. Bookings, words to go and verdicts reach members in slices. | A lower limit for ordered groups would have left atomic ones. Slicing the list of actions alone would let an undone member run again before its end was logged. |
+| [Many sends](bugs/backlogs-5.md) | The job packs them into a list, which the leader posts in slices. | Failing the turn passes the test too, and makes nothing cheap. The lists of 0.6.0 were undone for [three](bugs/ways-1.md) [worse](bugs/ways-2.md) [bugs](bugs/ways-3.md). These hold the actor's next ordinary turn and not its sends, keep a safety turn's targets apart, and take no large payload. |
+| [Many bytes](bugs/0.8.0/limits-9.md) | A limit for one turn. | Every replica copies a record into its ring, at about 2.5 ms a megabyte on this host. A list would log each twice. |
+| [Many sets](bugs/0.8.0/limits-3.md) | Work by stretches of like actors, an index of facts by set, and a sliced survey. | Stretches alone took a new leader's step from over 100 ms to about 25. Skipping sets that have not changed would not help `apply`, which changes all. |
+| [An edit of the rules](bugs/0.6.0/known-40.md) | Only the keys of rules that the edit changes are looked at. | Stops write cells too, and cannot wait for a sliced revision. Converting a cell at its first touch was judged likelier to give a wrong answer than worth the time. |
+| [A burst of bulk](bugs/0.6.0/strain-9.md) | A stop no longer has other senders' plain messages logged ahead of it. | Two earlier tries admitted less after a stop, and missed the cause. |
+
+## Wrong guesses
+
+- The full shard's step of 204,059 units was taken for expiry. It was dispatch, which passed over the heap's entries of all that had expired.
+- The takeovers in a burst were put down to its first cycle. A trace of the simulated threads showed a step of 14 ms that logged 106 KB, because a stop had come.
+
+## What is still long
+
+- A new leader takes on a group's provisional turns at once: 7 to 9 ms for 4,096.
+- A first start, a restore and an upgrade look at all sets at once.
+- A turn's commands, groups, spawns, safety messages and broadcasts to a dynamic set are applied at once, and so are up to 32 MiB of its bytes.
+- An edit that drops or converts a rule's keys does so at once.
