@@ -26,3 +26,15 @@ A simulated drill at 20% loss showed a further cause. The turn that took a repor
 The tests are in `mass_failures`. `testing/bugs/run.py overload-4` runs the script, with and without `--cut` and `--far`.
 
 On seven idle cores the script has since passed five runs of five, three of them with `--cut --far`. Nothing was changed for it, and messages that have left are still not booked, so it stays open.
+
+## Sends that have not been answered
+
+A leader now counts the far sends that leave. Once a bound's worth has, about 8,000, a stream whose shard has not answered in the last 50 ms keeps all beyond 128 back, and asks for a prompt answer. What stays back can be refused ahead of time. `and_still_reports_them_within_the_bound` has a case of 40,000 control messages, which fails without this. A healthy shard had a burst of 20,000 after 47.8 ms, and before after 47.6.
+
+| Option | Verdict |
+|---|---|
+| Book far deadlines when they are sent, as near ones are | It refuses a burst that a healthy shard would take. The manual lets 50,000 bulk messages queue. |
+| Give the excess earlier deadlines | Later sends would be due before earlier ones, which a receiver refuses beyond 2,048. |
+| **Let only so many leave unanswered** | Chosen. |
+
+Left: messages that a shard has accepted, or whose answers are lost, before it falls silent. None may be given up before its deadline, and 40,000 turns do not fit in 50 ms. `sends_that_a_zone_accepted_before_it_fell_silent_are_reported_within_the_bound` is expected to fail.

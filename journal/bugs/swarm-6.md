@@ -35,3 +35,5 @@ Test, expected to fail: `testing/bugs/run.py swarm-6` searches that range.
 Of 3,000 fresh plain seeds from 97000000, one failed: in 97001180 a group is refused as overloaded in the calm after slow disks. It fails at 139dcc4d too, and was not traced.
 
 At 8560f97d, 96000387 and 97001180 pass, and the table's other single seeds still fail. So do 8 of the 100 from 750300000, and in each the first late report is a client's. So they are not the [false alarms about held actors](../stops-on-noisy-hosts.md#the-two-late-reports-were-probably-the-checkers).
+
+Before 0.9.0, 7 of those 100 still failed, each by a client's late reports. In 750300057 all processes share one core that is 18 times too slow. The client wakes after 0.7 s, takes about 150 ms for one step, and then waits for 0.9 s. Only the wait is excused. That step is probably its backlog of stops, which are not sent in slices as other messages are. Slicing them has not been tried.

@@ -216,6 +216,8 @@ pub(super) struct Outflow {
     pub quiet_until: Instant,
     /// When it last tried its present leader.
     pub tried_at: Instant,
+    /// When a receipt last took it further.
+    pub answered_at: Instant,
     /// The tries that lengthen the wait for the next. A new stop starts them afresh.
     pub back_off: u32,
     /// When to ask for outcomes that may have been lost, and how often in a row that has been in vain.
@@ -269,6 +271,7 @@ impl Outflow {
             is_listed_as_stalled: false,
             quiet_until: Instant::LONG_AGO,
             tried_at: Instant::LONG_AGO,
+            answered_at: Instant::LONG_AGO,
             back_off: 0,
             ask_at: Instant::NEVER,
             vain_asks: 0,

@@ -65,8 +65,8 @@ fn a_leader_gives_up_on_sends_with_a_far_deadline_in_slices() {
 
 #[test]
 fn and_still_reports_them_within_the_bound() {
-    // The window lets all control messages leave, and few of the others.
-    for (priority, each) in [(Priority::Normal, 400), (Priority::Control, 150)] {
+    // The window would let all control messages leave, and few of the others.
+    for (priority, each) in [(Priority::Normal, 400), (Priority::Control, 150), (Priority::Control, 400)] {
         with_planners(SENDERS, |cluster| cluster.settings.planning_workers = 1).run(|lab| {
             send_to_a_paused_zone(lab, each, terms(priority, 3_000));
             lab.run_for(Span::secs(4));
@@ -81,6 +81,36 @@ fn and_still_reports_them_within_the_bound() {
             }
         });
     }
+}
+
+#[test]
+fn a_burst_that_waits_to_hear_of_its_shard_is_all_delivered_soon() {
+    with_planners(SENDERS, |_| {}).run(|lab| {
+        send_to_a_paused_zone(lab, EACH, terms(Priority::Control, 9_000));
+        (3..6).for_each(|number| lab.resume(node(number)));
+        let has_all = |world: &mut tidegate_sim::World| {
+            world.status(NodeId(3)).unwrap().counters.delivered[Priority::Control as usize] as usize
+                >= SENDERS as usize * EACH
+        };
+        assert!(lab.run_until(ms(100), has_all));
+    });
+}
+
+#[test]
+#[should_panic(expected = "overload-4")]
+fn sends_that_a_zone_accepted_before_it_fell_silent_are_reported_within_the_bound() {
+    with_planners(SENDERS, |cluster| cluster.settings.planning_workers = 1).run(|lab| {
+        send_to_a_paused_zone(lab, 400, window(2_000, 3_000));
+        (3..6).for_each(|number| lab.resume(node(number)));
+        lab.run_for(ms(1_500));
+        (3..6).for_each(|number| lab.pause(node(number)));
+        lab.run_for(Span::secs(3));
+        for actor in (0..SENDERS).map(|slot| planner(0, slot)) {
+            let (sent, reports) = (lab.history(actor).body[1].started, lab.reports_to(actor));
+            let last = reports.iter().map(|it| it.0).max().unwrap() - sent;
+            assert!(last <= ms(3_056), "overload-4: {} until {last:?}", reports.len());
+        }
+    });
 }
 
 #[test]

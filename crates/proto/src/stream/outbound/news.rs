@@ -135,6 +135,7 @@ impl Outbound {
         flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
         if flow.unanswered > unanswered || settled {
             (flow.tries, flow.back_off, flow.quiet_until) = (0, 0, Instant::LONG_AGO);
+            flow.answered_at = net.now();
         }
         if settled && stream.track.is_safety() {
             self.wide.note_outcome(net.now(), stream);

@@ -2,6 +2,7 @@
 //!
 //! A message that may have arrived cannot be given up before its deadline, so those are started on as early as can
 //! be. One that has never left can be refused at any time, so those are refused in slices ahead of their deadlines.
+//! And no more leave for shards that have not answered than there would be time to report.
 //!
 //! # Why it is safe
 //!
@@ -12,7 +13,7 @@ use std::collections::VecDeque;
 
 use super::{GIVEN_UP_MAX, Outbound};
 use crate::{
-    Reason, Span,
+    Instant, Reason, Span,
     net::Net,
     stream::{
         MessageId, Party, Status, StreamKey,
@@ -23,6 +24,8 @@ use crate::{
 
 /// A tick looks at this many times as many messages as it may refuse.
 const LOOKS_PER_REFUSAL: usize = 8;
+/// A stream may have so many messages unanswered, however many others have left.
+const UNANSWERED_MIN: u64 = 128;
 
 #[derive(Debug, Default)]
 pub(super) struct Stalls {
@@ -30,9 +33,31 @@ pub(super) struct Stalls {
     streams: VecDeque<(StreamKey, u64)>,
     /// What it would take to report all that they hold. Those that are refused are freed only with those ahead.
     pub reports_take: Span,
+    /// How many sends with no booked report have left lately, and when it counts afresh.
+    unbooked: (i64, Instant),
 }
 
 impl Stalls {
+    /// The number below which a leader's stream may send now. A far deadline books no report, since a burst has mostly
+    /// settled by then. So once a bound's worth has left, each stream waits to hear that its shard is there.
+    #[inline]
+    pub(super) fn may_leave_until(&mut self, net: &Net, flow: &Outflow) -> u64 {
+        let (now, bound, end) = (net.now(), net.cluster.settings.report_bound, flow.published);
+        let least = (flow.unanswered + UNANSWERED_MIN).max(flow.never_sent().start);
+        let is_booked = |it: &Flight| it.message.deadline <= BOOKED_DEADLINE_MAX;
+        if end <= least || now - flow.answered_at < bound || flow.flight(least).is_none_or(is_booked) {
+            return end;
+        } else if flow.backed_up.is_some() || flow.is_stalled() {
+            return least;
+        } else if self.unbooked.1 <= now {
+            self.unbooked = (0, now + bound);
+        }
+        // One more must leave in any case, to ask for a prompt answer.
+        let more = (end - least).min((bound.0 / REPORT_TAKES.0 - self.unbooked.0).max(1) as u64);
+        self.unbooked.0 += more as i64;
+        least + more
+    }
+
     /// Call it when a stream has been tried again.
     pub(super) fn note(&mut self, stream: StreamKey, flow: &mut Outflow) {
         let is_ordinary = matches!(stream.party, Party::Shard(_)) && !stream.track.is_safety();
