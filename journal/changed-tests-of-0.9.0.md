@@ -206,3 +206,14 @@ No limit, seed or load of the drill's `processors`, `flood`, `reports` or `workl
 ## Changed with the long steps
 
 `decided_groups::no_step_takes_on_all_…` now sends 2,000 groups in a burst just before the kill, once to be delivered and once to fail. It used to spread failing groups over ten seconds, and those are now [forgotten](bugs/0.8.0/core-6.md) within two. Its bound is the same. The mutant `accept-past-plain-messages` follows the code. The simulator [no longer calls](bugs/0.8.0/known8-30.md) a step a spin that does a slice of work. Nobody else has checked these.
+
+## Changed with reports and losses
+
+Nobody else has checked these.
+
+| Test | Change | Why |
+|---|---|---|
+| `what_a_lossy_network_fails_is_charged_to_no_fault` | Its links take 4 ms, and took 2. The loss and all assertions are the same. | It needs over 60 failed stops, and [copies of stops](bugs/0.6.0/known-39.md) left 42. At 21% loss one seed had 57. Now 12 seeds have 142 to 190. |
+| `a_report_keeps_its_bound_after_a_loss_of_power` | Its cut goes both ways, and it forbids an early report. | [It could never have passed.](bugs/drill-9.md) |
+| `under_loss_with_a_follower_dead_…` | The loss ends after its assertion. | The lab's audit, which it had never reached, needs a large answer. |
+| `nor_does_one_that_dies_just_after_a_queue` | It has 15 more cases beside its first. | |

@@ -17,4 +17,8 @@ Our guess for the large payloads was that a stop's entry waits behind slices for
 
 With [the fixes for links](../../link-fixes.md), 1 of 40 seeds has a late stop beside large payloads, where 4 had. An entry now also waits for the first job of stops that begins while it is open. Before, a successor could get an accepted stop without its turn. That was seen on one seed of the refused work, and has no test of its own.
 
-With 0.8.0 none of seeds 1 to 320 has a late stop beside large payloads. 0.7.0 had one in seeds 201 to 320. No change was aimed at it, so the bug may only have shifted, and it stays open. The test `a_stop_passes_large_payloads_on_any_seed` was expected to fail, and must now pass on the same 200 seeds. The case of heavy loss has no test.
+With 0.8.0 none of seeds 1 to 320 has a late stop beside large payloads. 0.7.0 had one in seeds 201 to 320. No change was aimed at it, so the bug may only have shifted, and it stays open. The test `a_stop_passes_large_payloads_on_any_seed` was expected to fail, and must now pass on the same 200 seeds. 
+
+Before 0.9.0, `lossy` was run for 3 s at 20% loss, on 12 seeds. [Copies of stops](known-39.md) took those that were not confirmed in time from 14 a run to 6. But 11 runs still broke a promise, where 9 had: up to six accepted messages missed, mostly groups, and in two runs reports were up to 29 ms late. None was traced.
+
+Test, expected to fail: `tuning::a_mixed_load_keeps_its_promises_at_20_percent_loss` in `testing/drill/tests/simulated`.

@@ -95,25 +95,26 @@ fn a_leader_that_dies_during_or_just_after_jitter_costs_no_stop() {
 }
 
 #[test]
-#[should_panic(expected = "queues-1")]
 fn nor_does_one_that_dies_just_after_a_queue() {
-    at_quay(1, true, |quay| {
-        quay.lab.run_for(ms(400));
-        let (nodes, queue) =
-            (Ends::only((0..6).map(node)), Conditions { delay: ms(30), ..Conditions::PERFECT });
-        let spell = quay.lab.impair(nodes.clone(), nodes, true, queue);
-        for n in 0..60 {
-            quay.lab.send_note(planner(n % 3, 1), control(2000));
-            quay.lab.run_for(ms(5));
-        }
-        quay.lab.heal(spell);
-        let leader = *quay.lab.leaders(MACHINE.shard).last().unwrap();
-        quay.lab.kill(node(leader.0));
-        let (stop, _) = quay.press(STOP);
-        quay.lab.run_for(ms(1000));
-        let reports = quay.lab.reports(&stop, 0);
-        assert!(reports.iter().any(|it| matches!(it.1, Outcome::Delivered(_))), "queues-1: {reports:?}");
-    });
+    for (seed, delay) in (1..=4).flat_map(|seed| [30, 8, 15, 60].map(|delay| (seed, delay))) {
+        at_quay(seed, true, |quay| {
+            quay.lab.run_for(ms(400));
+            let (nodes, queue) =
+                (Ends::only((0..6).map(node)), Conditions { delay: ms(delay), ..Conditions::PERFECT });
+            let spell = quay.lab.impair(nodes.clone(), nodes, true, queue);
+            for n in 0..60 {
+                quay.lab.send_note(planner(n % 3, 1), control(2000));
+                quay.lab.run_for(ms(5));
+            }
+            quay.lab.heal(spell);
+            let leader = *quay.lab.leaders(MACHINE.shard).last().unwrap();
+            quay.lab.kill(node(leader.0));
+            let (stop, _) = quay.press(STOP);
+            quay.lab.run_for(ms(1000));
+            let reports = quay.lab.reports(&stop, 0);
+            assert!(reports.iter().any(|it| matches!(it.1, Outcome::Delivered(_))), "queues-1: {reports:?}");
+        });
+    }
 }
 
 #[test]

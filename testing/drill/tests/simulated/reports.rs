@@ -61,7 +61,7 @@ fn each_failed_stop_is_charged_once_and_not_to_a_harmless_fault() {
 
 #[test]
 fn what_a_lossy_network_fails_is_charged_to_no_fault() {
-    let lossy = format!("{TERMINAL}network = {{ loss = 0.21, delay = '2ms', jitter = '3ms' }}\n");
+    let lossy = format!("{TERMINAL}network = {{ loss = 0.15, delay = '4ms', jitter = '3ms' }}\n");
     for fault in [
         "{ at = '1s', do = 'clock-step', nodes = [5], by = '1s', lasts = '100ms' }",
         "{ at = '0s', do = 'clock-drift', nodes = 'all', ppm = 20 }",

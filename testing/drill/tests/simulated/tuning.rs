@@ -130,3 +130,15 @@ fn a_stop_passes_large_payloads_on_a_narrow_link() {
         reports[0]
     );
 }
+
+/// A known issue. Most seeds show it.
+#[test]
+#[should_panic(expected = "known-30")]
+fn a_mixed_load_keeps_its_promises_at_20_percent_loss() {
+    let mut scenario = Scenario::parse("lossy", include_str!("../../../../scenarios/lossy.toml")).unwrap();
+    (scenario.network.loss, scenario.duration) = (0.2, scenario.warmup);
+    for seed in 1..=12 {
+        let report = simulated::run(&Scenario { seed, ..scenario.clone() }, None).unwrap();
+        assert_eq!(report.conclusion(), Conclusion::PromisesKept, "known-30: {report}");
+    }
+}

@@ -172,7 +172,13 @@ impl Net {
         self.link_queue().max(hint.min(BACK_OFF_MAX))
     }
 
-    /// The same on its way to a gateway.
+    /// Whether the envelope that is being read has come from a node, and has met no queue.
+    pub(crate) fn has_come_unqueued(&self) -> bool {
+        let (at, waited) = self.congestion.last_wait;
+        at == self.now() && waited < queueing::USUAL / 2
+    }
+
+    /// The same as [`link_queue`](Self::link_queue) on its way to a gateway.
     pub(crate) fn gateway_queue(&self) -> Span {
         self.congestion.queueing.longest_to_clients()
     }
