@@ -180,6 +180,14 @@ On the code from before that rule, 19 of seeds 0..400 of `RULES=35` fail as `Mov
 
 The excuse of the fourth false alarm ended 2 s after `apply`. The foreman now watches for each new cart's first turn, and the manual's rule has replaced the excuse: a stop that is no trip, and is older than a machine, binds that if a member is under it at its birth. That also covers seed 100453 of `RULES=12345`, where the only member was resumed before the birth. `the_judge_believes_that_a_set_is_empty_only_until_its_new_member_lives` plants a false `NotAMember` 1 ms after a birth.
 
+Of seeds 200000..204000 of `RULES=12345`, three then failed:
+
+| Seed | Story | Outcome |
+|---|---|---|
+| 201667 | A member had a resume of its own, joined its set again, and then got an older late stop of that set. The resume voided it. | The product now treats it as any joiner, for whom an earlier resume voids no stop of the set. |
+| 202224 | A stopped member joined again. A timer that was set after the stop resumed it during that join. | A false alarm. The judge allows a resume that sets out during the join, if the machine had the stop before. |
+| 202999 | A stop was delivered after its machine had left the set, and the set's rule did not pair it. | A false alarm. By the manual that rule holds for no turn after the leave. |
+
 ## Cost
 
 A seed takes 0.2 to 0.3 s of one core in the profile `quick`, with no hot spot. So 10,000 take about 13 minutes on three cores. CI runs 40 seeds for each rule, and 40 for none.

@@ -275,6 +275,8 @@ impl<'a> Judge<'a> {
     fn flaw(&self, resume: &Call, binding: &Binding, at: Span) -> Option<Flaw> {
         let Binding { stop, cart, ground, entered, .. } = *binding;
         let has_failed = |outcome: &Outcome| matches!(outcome, Outcome::Refused(_) | Outcome::Missed(_));
+        // A member that was under the stop gets no second turn for it by joining again.
+        let follows_join = resume.given > entered && stop.delivered_to(cart).is_some_and(|it| it < entered);
         if resume.decided <= stop.given {
             Some(Flaw::OlderResume)
         } else if resume.family != stop.family {
@@ -283,7 +285,7 @@ impl<'a> Judge<'a> {
             && resume.outcomes.get(&cart).is_some_and(|it| has_failed(&it.1))
         {
             Some(Flaw::FailedResume)
-        } else if resume.decided <= entered && resume.scope != stop.scope {
+        } else if resume.decided <= entered && resume.scope != stop.scope && !follows_join {
             Some(Flaw::ResumeBeforeEntry)
         } else if self.is_nameless(binding, at) {
             None
@@ -334,10 +336,17 @@ impl<'a> Judge<'a> {
     }
 
     /// Each pairing that may have held for this stop and machine.
-    pub(super) fn pairings(&self, &Binding { stop, cart, ground, .. }: &Binding, at: Span) -> Vec<Pairing> {
+    pub(super) fn pairings(
+        &self,
+        &Binding { stop, cart, ground, from, .. }: &Binding,
+        at: Span,
+    ) -> Vec<Pairing> {
         let in_force = self.record.pairings.iter().filter(|(_, it)| it.start < at && stop.asked < it.end);
         let mut stays = self.record.stays.iter().filter(|it| it.cart == cart && it.set == "yard");
-        let was_in = stays.rfind(|it| it.asked <= stop.deadline).is_some_and(|it| it.confirmed < stop.given);
+        // A set's rule holds for no turn after the leave.
+        let stay = stays.rfind(|it| it.asked <= stop.deadline);
+        let was_in = stay
+            .is_some_and(|it| it.confirmed < stop.given && it.left > stop.delivered_to(cart).unwrap_or(from));
         let is_yards = stop.set() == Some("yard") && (was_in || ground == Ground::Joined);
         let outside = (self.draw.pairs_only_in_yard && !is_yards).then_some(Pairing::None);
         outside.into_iter().chain(in_force.map(|it| it.0)).collect()
