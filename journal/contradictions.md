@@ -20,7 +20,7 @@ Paths count from `crates/`. A test with no path is in `sim/tests/contract`.
 | 8 | Does a new address need a restart? | Only of the node that moves, which must listen there. The manual is right, and the changelog of 0.6.0 said too much. | `a_stopped_node_gets_a_new_address_and_running_processes_follow` in `tidegate/tests/commands/applying.rs` |
 | 9 | Is `history` each node's own setting? | No. It is agreed with the rules. The page on history was stale. | With the line added, one restarted node only proposed it. After the second, version 2 was in force and the kind was recorded. |
 | 10 | May any key fetch the layout? | Any gets its head and actors. The files need `--read`. | `Rights::Follow` is limited to `Extent::Actors` in `layout/src/registrar/mod.rs`. |
-| 11 | Does every new machine with a trip start stopped? | No: only a new member of a changing or stopped set does. The guarantees said more, and are narrowed. Their words cannot hold while 0.6.0's tutorial keeps working, since that drives new cranes with no resume. | After `tidegate init`, `inspect crane/0` shows no stop. `proto/src/leader/sets/additions.rs` frees a new member once no other is stopped. [The design](safe-starts.md#sets) meant only changing sets. |
+| 11 | Does every new machine with a trip start stopped? | No: only a new member of a changing or stopped set does. The guarantees said more, and are narrowed. Their words cannot hold while 0.6.0's tutorial keeps working, since that drives new cranes with no resume. | After `tidegate init`, `inspect crane/0` shows no stop. `proto/src/leader/stops/additions.rs` frees a new member once no other is stopped. [The design](safe-starts.md#sets) meant only changing sets. |
 | 12 | May anything from before a closing open it? | Nothing that was *decided* before it. Its sender's next message was decided after it. `turn_order` is the rule's own choice, and a bounded buffer needs it. | `every_closing_is_protected_unless_its_rule_goes_in_turn_order` and `a_sender_may_close_and_open_without_waiting_but_undoes_nobody_elses_closing` in `tidegate/tests/turns/decided.rs`. [stops-8](bugs/0.6.0/stops-8.md) narrowed where it is implied. |
 | 13 | Does a stop wait for another sender's turn? | The promise stays. A stop never waits for a hung turn's end, but **the code falls short** by a few milliseconds if the I/O thread ran that turn. | In `node/src/standby.rs`, `PATIENCE` is 1.5 ms and `PERIOD` 2 ms. `safety::a_stop_does_not_wait_for_a_hung_turn` tests the protocol alone. |
 | 14 | Does a takeover keep a stop waiting for all keys? | It must not. That the first after an edit does is [known-40](bugs/0.6.0/known-40.md). | That bug's test. |

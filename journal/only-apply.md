@@ -45,7 +45,7 @@ A full stop always holds the nodes, also where only the rules change. Otherwise 
 
 ## The question to a new member's set
 
-`leader/sets/additions.rs` and `leavers.rs` stay. `--full-stop` can still put a present actor in a set. They also give an added machine the stop of each paired button that holds its set, as `growing::a_new_machine_is_held_by_each_button_that_holds_its_set` demands.
+`leader/stops/additions.rs` and `leavers.rs` stay. `--full-stop` can still put a present actor in a set. They also give an added machine the stop of each paired button that holds its set, as `growing::a_new_machine_is_held_by_each_button_that_holds_its_set` demands.
 
 ## The check
 

@@ -7,7 +7,7 @@ Found before the release of 0.9.0, in a review of the fix of [latch-4](latch-4.m
 - **Kind:** a machine moves
 - **Takes:** A latch with a flag for each zone, and no pairing. Zone a's stop is half a second late. Meanwhile zone b's resume is sent to the actor alone.
 - **Seen:** Zone a's stop never has a turn, and the machine drives. Delivered on time, that stop holds it.
-- **Cause (read):** `has_ended_it` in `leader/sets/holders.rs` tells an unpaired stop and resume apart only by their sets. Their fields mean nothing to it.
+- **Cause (read):** `has_ended_it` in `leader/stops/table.rs` tells an unpaired stop and resume apart only by their sets. Their fields mean nothing to it.
 - **Same mistake elsewhere:** A stop and a resume of different zones that go to one set, or a stop to the actor alone and any set's resume.
 - **Runs:** 1 of 1. Control: 0 of 1.
 - **Fix:** A resume voids a late stop only if one of the two has all the other's fields, with the same values ([late stops](../../late-stops.md)).

@@ -8,7 +8,6 @@
 
 mod admission;
 mod backlog;
-mod braking;
 mod commits;
 mod context;
 mod disagreements;
@@ -30,6 +29,7 @@ mod sending;
 mod sets;
 mod staged;
 mod standing;
+mod stops;
 mod topics;
 mod traces;
 mod waits;

@@ -115,7 +115,7 @@ impl MemberStops {
 /// All that a joiner must get.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct JoinerStops {
-    pub defaults: Vec<super::StandingStop>,
+    pub defaults: Vec<super::JoinerDefault>,
     pub kept: Vec<KeptStop>,
 }
 

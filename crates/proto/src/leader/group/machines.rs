@@ -4,9 +4,9 @@ use crate::{
     Address, Letter, Priority, Reason,
     brake::Line,
     leader::{
-        braking::commands_stop,
         context::{Context, View},
-        gateways, sets,
+        gateways,
+        stops::{self, braking::commands_stop},
     },
     program::Effect,
     state::Op,
@@ -25,10 +25,10 @@ pub(in crate::leader) fn check(
     for effect in effects {
         if let Effect::Send { letter: Letter { to: Address::Endpoint(endpoint), .. }, terms, .. } = *effect
             && !is_note(view, Line { endpoint, slot }, terms.priority)
-            && sets::moves_machine(view, Line { endpoint, slot })
+            && stops::moves_machine(view, Line { endpoint, slot })
             && !commands_stop(view, effect)
         {
-            sets::check_hold(view, gateways::line(view, slot, endpoint)?, ops)?;
+            stops::check_hold(view, gateways::line(view, slot, endpoint)?, ops)?;
             let (_, gateway) = view.state.gateway(endpoint).ok_or(Reason::NotAttached)?;
             // A new gateway hands over nothing until all that was sent to its predecessor has expired.
             if view.now.lower < gateway.clear_at

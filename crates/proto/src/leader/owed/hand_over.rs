@@ -91,7 +91,7 @@ impl HandOvers {
         } else if !cx.state().actors.contains_key(&message.target) {
             return Err(absence);
         } else {
-            leader::sets::adopted_news(cx.view(), &alarm, raisings.last, &mut ops);
+            leader::stops::adopted_news(cx.view(), &alarm, raisings.last, &mut ops);
             if leader::sets::is_due(cx.view(), &alarm, message) {
                 let kind = cx.host.program.true_kind(alarm.kind, &alarm.payload);
                 let is_trip = cx.host.rules.trips().is_tripped_by(cx.view().actor(message.target), kind);

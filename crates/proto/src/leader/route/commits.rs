@@ -31,7 +31,7 @@ impl Router {
                 AfterCommit::Send { to, lane, frame } => net.send_to(to, step.at_once(lane), *frame),
                 AfterCommit::Gateway(word) => word.send_by_all(net, Lane::Prompt),
                 AfterCommit::Witness => {
-                    crate::leader::sets::note_witness(cx);
+                    crate::leader::stops::note_witness(cx);
                     self.answer_restore(cx);
                 }
                 AfterCommit::Node(node, frame) => {
@@ -66,7 +66,7 @@ impl Router {
                 self.sender.skip_to(&mut cx.log, &mut self.outbound, next);
                 // Any key could say the same, and so stop machines that are none of its own.
                 if let crate::stream::Party::Shard(other) = next.stream.party {
-                    crate::leader::sets::note_later_shard(cx, other);
+                    crate::leader::stops::note_later_shard(cx, other);
                     self.answer_restore(cx);
                 }
             }

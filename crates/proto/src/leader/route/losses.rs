@@ -4,7 +4,7 @@ use super::Router;
 use crate::{
     Lane, NodeId, Position, ShardId,
     group::GroupMessage,
-    leader::{commits::AfterCommit, context::Context, disagreements, losses, sets},
+    leader::{commits::AfterCommit, context::Context, disagreements, losses, stops},
     net::frame::{Leadership, Stamp, Submit},
     rules::across::{Loss, RuleMessage, ToClaimant},
     state::{Lack, Op, StreamChange},
@@ -20,7 +20,7 @@ impl Router {
     }
 
     pub(crate) fn hear_of_second_copy(&mut self, cx: &mut Context, node: NodeId, last: Position) {
-        sets::note_second_copy(cx, node, last);
+        stops::note_second_copy(cx, node, last);
         self.answer_restore(cx);
         self.route(cx);
     }
@@ -89,7 +89,7 @@ impl Router {
                 for next in had.into_iter().map(|(track, seq)| MessageId { stream: stream(track), seq }) {
                     if cx.state().outbox.end(next.stream) < next.seq {
                         self.sender.skip_to(&mut cx.log, &mut self.outbound, next);
-                        sets::note_later_shard(cx, from);
+                        stops::note_later_shard(cx, from);
                     }
                 }
                 for (stream, [then, now]) in sent.into_iter().map(|(track, sent)| (stream(track), sent)) {

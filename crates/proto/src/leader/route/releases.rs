@@ -14,7 +14,7 @@ use rustc_hash::FxBuildHasher;
 use super::Router;
 use crate::{
     Held, LowerTime, NodeId, Order, Term,
-    leader::{commits::AfterCommit, context::Context, disagreements, sets},
+    leader::{commits::AfterCommit, context::Context, disagreements, stops},
     net::frame::Frame,
     operations::Operation,
     state::{Op, State},
@@ -23,9 +23,9 @@ use crate::{
 impl Router {
     pub(crate) fn holds(&self, state: &State, term: Term, now: LowerTime) -> Vec<Held> {
         let own = [
-            (Held::RESTART, sets::restarted_at(state)),
+            (Held::RESTART, stops::restarted_at(state)),
             (Held::MACHINES, self.sets.machines_held_at(state)),
-            (Held::STOPS, sets::lost_count_at(state)),
+            (Held::STOPS, stops::lost_count_at(state)),
             (Held::PLACES, self.rules.abandoned_at()),
             (Held::SHARDS, disagreements::found_at(state)),
         ];
@@ -40,7 +40,7 @@ impl Router {
 
     /// True if the order has parked, pinned or unparked a machine.
     pub(crate) fn park(&mut self, cx: &mut Context, order: Order) -> bool {
-        let has_changed = sets::obey_parking(cx, order);
+        let has_changed = stops::obey_parking(cx, order);
         self.route(cx);
         has_changed
     }
@@ -49,7 +49,7 @@ impl Router {
     pub(crate) fn park_again(&mut self, cx: &mut Context, by: NodeId, mut slots: Vec<u32>) -> Vec<u32> {
         // The node tells of these again, until they can be parked.
         slots.retain(|&slot| !cx.state().is_unborn(slot));
-        let parked = slots.iter().copied().filter(|&slot| sets::park_again(cx, slot)).collect();
+        let parked = slots.iter().copied().filter(|&slot| stops::park_again(cx, slot)).collect();
         // The answer may rest on entries that have yet to be committed.
         cx.log.record(Op::Nothing);
         let answer = Frame::Operation { shard: cx.shard, what: Box::new(Operation::ParkingsSettled(slots)) };
@@ -64,11 +64,11 @@ impl Router {
         let Some(held) = holds.into_iter().find(|held| held.release() == order) else { return false };
         match &*held.name {
             Held::RESTART => {
-                sets::release_restart(cx);
+                stops::release_restart(cx);
                 self.rules.stir_owner();
             }
             Held::MACHINES => self.sets.release_machines(cx),
-            Held::STOPS => sets::release_stops(cx),
+            Held::STOPS => stops::release_stops(cx),
             Held::PLACES => self.rules.release_places(cx),
             Held::SHARDS => disagreements::release(cx),
             rule => self.rules.release(cx, rule),

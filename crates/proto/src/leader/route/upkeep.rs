@@ -30,7 +30,7 @@ impl Router {
         self.tend_schedule(cx);
         cx.host.net.shedder.lateness.note_delivered(cx.host.counters.delivered);
         send_ids::forget_old(cx);
-        crate::leader::sets::meet_keys(cx);
+        crate::leader::stops::meet_keys(cx);
         topics::tend(cx);
         self.route(cx);
         if self.upkeep.fade_at <= now {

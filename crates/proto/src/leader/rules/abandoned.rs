@@ -17,7 +17,7 @@ use crate::{
     leader::{
         context::{Context, View},
         schedule::Item,
-        sets,
+        stops,
     },
     rules::{CellKey, Occupant, Role, Scan, Touch, free_places},
     sets::Stopper,
@@ -50,7 +50,7 @@ impl RuleGate {
             };
             abandoned.places.retain(|(key, name), _| is_taken(key, name));
             abandoned.holders =
-                [std::mem::take(&mut abandoned.holders[1]), sets::stopping_actors(view).collect()];
+                [std::mem::take(&mut abandoned.holders[1]), stops::stopping_actors(view).collect()];
             abandoned.scan = Some(cells.scan());
         }
         let Some(scan) = &mut abandoned.scan else { return };
@@ -78,7 +78,7 @@ impl RuleGate {
         }
         let decided = super::decided(view, item).earliest;
         let all = touches.iter().flat_map(|it| self.openings_for_others(it, &view.state.cells));
-        let gone = all.filter(|(occupant, _)| sets::was_gone(view, &(*occupant).into(), decided));
+        let gone = all.filter(|(occupant, _)| stops::was_gone(view, &(*occupant).into(), decided));
         let (gone, touches) = (Vec::from_iter(gone.map(|it| it.1)), touches.to_mut());
         touches.extend(gone);
         touches.sort_unstable();
@@ -106,7 +106,7 @@ impl Abandoned {
             (None, cx.host.net.now() + LOOK_EVERY, self.looks.wrapping_add(1));
         if self.looks.is_multiple_of(ASK_EVERY) {
             let [earlier, present] = &self.holders;
-            sets::ask_after(cx, present, &(earlier & present));
+            stops::ask_after(cx, present, &(earlier & present));
         }
     }
 }
@@ -115,6 +115,6 @@ fn is_abandoned(view: View, (key, is_shared): (&CellKey, bool), occupant: Occupa
     let holder = Stopper::from(occupant);
     let is_stop =
         || view.state.stop_rows(key.slot).iter().any(|it| it.stop.from.address() == holder.address());
-    sets::was_gone(view, &holder, view.now.upper)
+    stops::was_gone(view, &holder, view.now.upper)
         && (is_shared || view.state.actors.contains_key(&key.slot) && !is_stop())
 }

@@ -44,11 +44,11 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
             candidates.map(|to| alarm(Address::Actor(to), Via::Dynamic(set))).collect()
         }
     };
-    alarms.iter().for_each(|alarm| leader::sets::alarm_offer(view, alarm, raised, ops));
+    alarms.iter().for_each(|alarm| leader::stops::alarm_offer(view, alarm, raised, ops));
     let wanted = alarms.into_iter().filter(|alarm| !is_void(view, alarm));
     if let (Recipient::Members(set), Priority::Safety) = (to, priority) {
         let decided = if view.host.rules.is_stop(kind) { raised } else { armed_at(armed, raised) };
-        leader::sets::set_news(view, (set, kind, &payload), &Stopper::Alarm(from), decided, ops);
+        leader::stops::set_news(view, (set, kind, &payload), &Stopper::Alarm(from), decided, ops);
     }
     ops.extend(wanted.flat_map(|alarm| alarm.raise_armed([armed; 2], Raisings::once(raised))));
 }

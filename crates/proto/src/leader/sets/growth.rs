@@ -12,8 +12,8 @@
 use super::{
     Sets,
     fences::{self, Fencing},
-    parking,
 };
+use crate::leader::stops::parking;
 use crate::{
     ActorId, Instant, SetId, ShardId, Span,
     leader::context::{Context, View},
@@ -157,6 +157,6 @@ fn give_birth(cx: &mut Context, slots: std::ops::Range<u32>) {
         let Some(spec) = cx.host.net.cluster.actor(cx.view().actor(slot)) else { continue };
         cx.log.record(Op::Life { slot, life: Life::Declare(spec.actor_type) });
         parking::stop_machine(cx, slot);
-        super::late::wake_stops(cx, slot);
+        crate::leader::stops::late::wake_stops(cx, slot);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{is_in_spec, spec};
-pub(super) use crate::sorted::shards;
+pub(in crate::leader) use crate::sorted::shards;
 use crate::{
     ActorId, Cluster, SetId, ShardId,
     leader::context::{Context, View},
@@ -14,21 +14,21 @@ use crate::{
 };
 
 /// Each set, with the members that the file lists and all who may be members. Both are sorted.
-pub(super) fn sets(cluster: &Cluster) -> impl Iterator<Item = (SetId, &[ActorId], &[ActorId])> {
+pub(in crate::leader) fn sets(cluster: &Cluster) -> impl Iterator<Item = (SetId, &[ActorId], &[ActorId])> {
     let fixed = cluster.sets.iter().map(|(name, all)| (SetId(name_hash(name)), &all[..], &all[..]));
     fixed.chain(cluster.dynamic_sets.iter().map(|(&set, it)| (set, &it.founders[..], &it.candidates[..])))
 }
 
-pub(super) fn members(cluster: &Cluster, set: SetId) -> (&[ActorId], &[ActorId]) {
+pub(in crate::leader) fn members(cluster: &Cluster, set: SetId) -> (&[ActorId], &[ActorId]) {
     let dynamic = cluster.dynamic_sets.get(&set).map(|it| (&it.founders[..], &it.candidates[..]));
     dynamic.or_else(|| cluster.fixed_set(set).map(|(_, all)| (&all[..], &all[..]))).unwrap_or_default()
 }
 
-pub(super) fn slots(actors: &[ActorId], shard: ShardId) -> impl Iterator<Item = u32> {
+pub(in crate::leader) fn slots(actors: &[ActorId], shard: ShardId) -> impl Iterator<Item = u32> {
     sorted::in_shard(actors, shard).iter().map(|it| it.slot)
 }
 
-pub(super) fn is_fixed(view: View, set: SetId) -> bool {
+pub(in crate::leader) fn is_fixed(view: View, set: SetId) -> bool {
     spec(view, set).is_none()
 }
 
@@ -37,7 +37,7 @@ pub(super) fn is_in_fixed(view: View, slot: u32, set: SetId) -> bool {
 }
 
 /// This shard's living actors whom the set's broadcasts reach.
-pub(super) fn present(view: View<'_>, set: SetId) -> impl Iterator<Item = u32> {
+pub(in crate::leader) fn present(view: View<'_>, set: SetId) -> impl Iterator<Item = u32> {
     let spec = spec(view, set);
     meter::walk(slots(members(&view.host.net.cluster, set).1, view.shard)).filter(move |&slot| {
         spec.is_none_or(|spec| is_in_spec(view, slot, (set, spec))) && view.state.actors.contains_key(&slot)
@@ -50,11 +50,11 @@ fn digest_of_listed(view: View, set: SetId) -> u32 {
 }
 
 /// Whether the file lists other members than when this shard first ran with the set.
-pub(super) fn is_edited(view: View, set: SetId) -> bool {
+pub(in crate::leader) fn is_edited(view: View, set: SetId) -> bool {
     view.state.added.set_lists.get(&set).is_some_and(|it| it.first_listed != digest_of_listed(view, set))
 }
 
-pub(super) fn note_list(cx: &mut Context, set: SetId, slots: Option<&[u32]>) {
+pub(in crate::leader) fn note_list(cx: &mut Context, set: SetId, slots: Option<&[u32]>) {
     let known = cx.state().added.set_lists.get(&set);
     let first_listed = known.map_or_else(|| digest_of_listed(cx.view(), set), |it| it.first_listed);
     let list = SetList::new(first_listed, slots);
@@ -64,12 +64,12 @@ pub(super) fn note_list(cx: &mut Context, set: SetId, slots: Option<&[u32]>) {
 }
 
 /// The shards that may know of a stop of this set, under any file that this shard has run on.
-pub(super) fn shards_ever(view: View<'_>, set: SetId) -> impl Iterator<Item = ShardId> {
+pub(in crate::leader) fn shards_ever(view: View<'_>, set: SetId) -> impl Iterator<Item = ShardId> {
     view.state.added.set_shards.get(&set).into_iter().flatten().copied()
 }
 
 /// Adds to the [`shards_ever`].
-pub(super) fn note_shards(cx: &mut Context, set: SetId, more: impl Iterator<Item = ShardId>) {
+pub(in crate::leader) fn note_shards(cx: &mut Context, set: SetId, more: impl Iterator<Item = ShardId>) {
     let all = BTreeSet::from_iter(shards_ever(cx.view(), set).chain(more));
     if all.len() > shards_ever(cx.view(), set).count() {
         cx.log.record(Op::Set(SetChange::Shards(set, Vec::from_iter(all))));

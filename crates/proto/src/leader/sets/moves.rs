@@ -13,7 +13,8 @@
 //! A sender that has missed the move still reaches it by the old set. A stop does no harm, but a resume could undo the new
 //! set's stop. A broadcast or an alarm names its set, so the leaver's shard refuses that resume.
 
-use super::{fences, growth::grown, is_in, lists, parking};
+use super::{fences, growth::grown, is_in, lists};
+use crate::leader::stops::parking;
 use crate::{
     Kind, LayoutNews, Order, Reason, SetId,
     leader::context::{Context, View},
@@ -23,7 +24,7 @@ use crate::{
 };
 
 /// True if that has changed anything.
-pub(super) fn pin(cx: &mut Context, slot: u32, version: u32) -> bool {
+pub(in crate::leader) fn pin(cx: &mut Context, slot: u32, version: u32) -> bool {
     let is_new = cx.state().is_parked(slot) && cx.state().added.pins.get(&slot) < Some(&version);
     if is_new {
         cx.log.record(Op::Set(SetChange::Pin { slot, version: Some(version) }));
@@ -31,14 +32,14 @@ pub(super) fn pin(cx: &mut Context, slot: u32, version: u32) -> bool {
     is_new
 }
 
-pub(super) fn drop_pin(cx: &mut Context, slot: u32) {
+pub(in crate::leader) fn drop_pin(cx: &mut Context, slot: u32) {
     if cx.state().added.pins.contains_key(&slot) {
         cx.log.record(Op::Set(SetChange::Pin { slot, version: None }));
     }
 }
 
 /// Asks for the next version of the layout, if a pin waits for that.
-pub(super) fn may_unpark(cx: &mut Context, slot: u32) -> bool {
+pub(in crate::leader) fn may_unpark(cx: &mut Context, slot: u32) -> bool {
     let (edition, growth) = (cx.host.net.edition(), &cx.host.net.cluster.growth);
     let has_finished = growth.last_move_of(cx.shard) <= finished(cx.view());
     match cx.state().added.pins.get(&slot) {
@@ -66,7 +67,7 @@ fn finished(view: View) -> u32 {
 }
 
 /// Tells whether an actor, which the fixed set lists, may be one that has yet to finish joining it.
-pub(super) fn joiners(view: View<'_>, set: SetId) -> impl Fn(u32) -> bool {
+pub(in crate::leader) fn joiners(view: View<'_>, set: SetId) -> impl Fn(u32) -> bool {
     let is_joined = view.host.net.cluster.growth.joined_after(view.shard, finished(view)).any(|it| it == set);
     let list = view.state.added.set_lists.get(&set);
     move |slot| is_joined && list.is_none_or(|list| !list.has(slot))
@@ -74,7 +75,7 @@ pub(super) fn joiners(view: View<'_>, set: SetId) -> impl Fn(u32) -> bool {
 
 /// Turns away a stop for a fixed set that its target has left, if the sender's key reached it only as a member. `Forbidden`
 /// would fail a stop that has reached the whole set.
-pub(super) fn check_stop(view: View, id: MessageId, message: &Message) -> Result<(), Reason> {
+pub(in crate::leader) fn check_stop(view: View, id: MessageId, message: &Message) -> Result<(), Reason> {
     let (cluster, slot) = (&view.host.net.cluster, message.target);
     if let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload)
         && cluster.growth.has_left(view.shard, set)

@@ -8,8 +8,9 @@
 
 use std::collections::BTreeSet;
 
-use super::{
-    fences, holds, leavers, moves,
+use super::{fences, moves};
+use crate::leader::stops::{
+    holds, leavers,
     primary_owner::{fact, note_fact},
 };
 use crate::{

@@ -48,7 +48,11 @@ impl Rolls {
         }
     }
 
-    pub(super) fn answer(&mut self, cx: &mut Context, RollCall { client, set, asked, known }: RollCall) {
+    pub(in crate::leader) fn answer(
+        &mut self,
+        cx: &mut Context,
+        RollCall { client, set, asked, known }: RollCall,
+    ) {
         let view = cx.view();
         if !self.cluster.as_ref().is_some_and(|it| Arc::ptr_eq(it, &view.host.net.cluster)) {
             (self.cluster, self.made) = (Some(view.host.net.cluster.clone()), BTreeMap::new());
@@ -98,7 +102,12 @@ impl Roll {
 }
 
 /// Whether a candidate may be a member, for a broadcast that was sent then. Only an owner can say no.
-pub(super) fn is_listed(view: View, (set, spec): (SetId, &DynamicSet), actor: ActorId, sent: Moment) -> bool {
+pub(in crate::leader) fn is_listed(
+    view: View,
+    (set, spec): (SetId, &DynamicSet),
+    actor: ActorId,
+    sent: Moment,
+) -> bool {
     match view.state.rolls.get(&(set, actor)) {
         Some(known) => known.left.is_none_or(|left| sets::sent_before(sent, left, view.now)),
         None => !spec.owners.contains(&view.shard) || spec.is_founder(actor),

@@ -1,4 +1,4 @@
-//! A new leader goes through all sets to [check](super::checks) its actors' places and to find [additions](super::additions),
+//! A new leader goes through all sets to [check](super::checks) its actors' places and to find [additions](crate::leader::stops::additions),
 //! and so does one whose actors have come to life. With many sets that takes several steps.
 //!
 //! # Why it is safe
@@ -11,7 +11,8 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Sets, checks, former_stops, lists, primary_owner::fact, takers::Takers, upgrade};
+use super::{Sets, checks, lists, upgrade};
+use crate::leader::stops::{former, primary_owner::fact, takers::Takers};
 use crate::{
     ActorId, SetId,
     leader::context::{Context, View},
@@ -42,8 +43,8 @@ impl Sets {
         has_run: bool,
         born: Option<Range<u32>>,
     ) {
-        former_stops::adopt(cx);
-        super::holders::follow_edits(cx);
+        former::adopt(cx);
+        crate::leader::stops::table::follow_edits(cx);
         let view = cx.view();
         let is_usual = has_run
             && !upgrade::is_under_way(view)
@@ -74,8 +75,10 @@ impl Sets {
             checks::unwatch_fixed(cx);
             self.end_checks(cx);
         }
-        let search =
-            survey.unchecked.is_none().then(|| super::additions::Search::new(cx.view(), survey.has_run));
+        let search = survey
+            .unchecked
+            .is_none()
+            .then(|| crate::leader::stops::additions::Search::new(cx.view(), survey.has_run));
         while let Some(search) = &search
             && let Some(set) = next(&mut survey.unsearched)
         {

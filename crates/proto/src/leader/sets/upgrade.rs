@@ -2,12 +2,13 @@
 //!
 //! # Why it is safe
 //!
-//! With that in the log, an edit that comes with the upgrade is [like any other](super::additions). If the node does not
+//! With that in the log, an edit that comes with the upgrade is [like any other](crate::leader::stops::additions). If the node does not
 //! know the [former files](crate::FormerFiles), every member counts as added, and every actor as having left.
 
 use std::collections::BTreeSet;
 
-use super::{leavers, lists, primary_owner::note_fact};
+use super::lists;
+use crate::leader::stops::{leavers, primary_owner::note_fact};
 use crate::{
     FIRST_SPAWNED_SLOT, Kind, Part, ShardId,
     history::{Ending, Happened, Ring},
@@ -17,7 +18,7 @@ use crate::{
 };
 
 /// For a shard that has run. A leader logs that it dates every stop only after it has looked at its sets.
-pub(super) fn is_under_way(view: View) -> bool {
+pub(in crate::leader) fn is_under_way(view: View) -> bool {
     !view.state.added.dates_every_stop.contains_key(&())
 }
 

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use super::{Alarm, AlarmSort, State};
+use crate::state::{Alarm, AlarmSort, State};
 use crate::{
     Address, Kind, Moment, Reason, SetId, Span,
     cache::Prefetch,
@@ -42,7 +42,7 @@ impl Likeness {
         Self::new((slot, stop.scope), stop.kind, &stop.from, &stop.payload)
     }
 
-    pub(super) fn of_alarm(alarm: &Alarm) -> Option<Self> {
+    pub(in crate::state) fn of_alarm(alarm: &Alarm) -> Option<Self> {
         let Address::Actor(to) = alarm.to else { return None };
         let from = match &alarm.sort {
             AlarmSort::Rule => &Stopper::Alarm(alarm.from),
@@ -104,7 +104,7 @@ impl State {
         })
     }
 
-    pub(super) fn note_stop_turn(&mut self, index: u64, turn: StopTurn) {
+    pub(in crate::state) fn note_stop_turn(&mut self, index: u64, turn: StopTurn) {
         if !self.actors.contains_key(&turn.stop.0) {
             return;
         }

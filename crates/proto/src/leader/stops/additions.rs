@@ -4,7 +4,7 @@
 //! # Why it is safe
 //!
 //! Such a stop leaves its mark on the members, and on the set if they [leave](super::leavers). Each shard
-//! [logs](super::lists) whom the file lists. An actor that its log lacks has no ordinary turn until every shard that has
+//! [logs](crate::leader::sets::lists) whom the file lists. An actor that its log lacks has no ordinary turn until every shard that has
 //! ever had members has answered that it knows of no stop, or until it has its default stops and its [hold](super::holds).
 //!
 //! A shard that has never run cannot tell an edit from a first start. So it first asks whether the set once had other
@@ -12,10 +12,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{
-    REPEAT, holders, holds, leavers,
+use super::{defaults, holds, leavers, table};
+use crate::leader::sets::{
+    REPEAT,
     lists::{is_edited, is_fixed, members, note_list, note_shards, shards, shards_ever, slots},
-    moves, say, stops,
+    moves, say,
 };
 use crate::{
     ActorId, DynamicSet, Instant, LowerTime, SetId, ShardId,
@@ -27,7 +28,7 @@ use crate::{
 const PATIENT_TRIES: i64 = 7;
 
 #[derive(Debug, Default)]
-pub(super) struct Additions {
+pub(in crate::leader) struct Additions {
     open: BTreeMap<SetId, Question>,
     /// Machines that no longer wait, until their turns are woken.
     pub freed: Vec<u32>,
@@ -54,7 +55,7 @@ struct Question {
 }
 
 /// What the search of each set needs to know of the shard.
-pub(super) struct Search {
+pub(in crate::leader) struct Search {
     has_run: bool,
     has_endpoints: bool,
     /// The lowest shard that has run, if it is below this one.
@@ -62,7 +63,7 @@ pub(super) struct Search {
 }
 
 impl Search {
-    pub(super) fn new(view: View, has_run: bool) -> Self {
+    pub(in crate::leader) fn new(view: View, has_run: bool) -> Self {
         let eldest = (0..view.shard.0).map(ShardId).find(|&shard| view.host.register.has_run(shard));
         Self { has_run, has_endpoints: holds::has_endpoints(view), eldest }
     }
@@ -70,7 +71,7 @@ impl Search {
 
 impl Additions {
     /// Opens a question if the set has new machines here. `listed` are its members in the file, and `all` who may be any.
-    pub(super) fn search(
+    pub(in crate::leader) fn search(
         &mut self,
         cx: &mut Context,
         search: &Search,
@@ -83,7 +84,7 @@ impl Additions {
         let known = cx.state().added.set_lists.get(&set).cloned();
         let before = known.iter().flat_map(|it| it.slots.iter().flatten().cloned().flatten());
         leavers::note_leavers(cx, set, before.filter(|slot| own.binary_search(slot).is_err()));
-        let primary_owner = super::spec(cx.view(), set).map(DynamicSet::primary_owner);
+        let primary_owner = crate::leader::sets::spec(cx.view(), set).map(DynamicSet::primary_owner);
         note_shards(cx, set, shards(all).chain(primary_owner));
         let is_lowest = all.first().is_some_and(|it| it.shard == cx.shard);
         let is_edit = known.as_ref().is_some_and(|it| it.slots.is_some()) || is_edited(cx.view(), set);
@@ -112,28 +113,28 @@ impl Additions {
     }
 
     #[inline]
-    pub(super) fn holds(&self, slot: u32) -> bool {
+    pub(in crate::leader) fn holds(&self, slot: u32) -> bool {
         !self.open.is_empty() && self.open.values().any(|it| it.machines.contains(&slot))
     }
 
-    pub(super) fn is_settled(&self, set: SetId) -> bool {
+    pub(in crate::leader) fn is_settled(&self, set: SetId) -> bool {
         !self.open.contains_key(&set)
     }
 
-    pub(super) fn has_questions(&self) -> bool {
+    pub(in crate::leader) fn has_questions(&self) -> bool {
         !self.open.is_empty()
     }
 
-    pub(super) fn has_waited_long(&self) -> bool {
+    pub(in crate::leader) fn has_waited_long(&self) -> bool {
         !self.open.is_empty() && self.tries == PATIENT_TRIES
     }
 
     /// When the latest question began that is still open.
-    pub(super) fn asked_at(&self) -> Option<LowerTime> {
+    pub(in crate::leader) fn asked_at(&self) -> Option<LowerTime> {
         self.open.values().map(|it| it.asked_at).max()
     }
 
-    pub(super) fn ask(&mut self, cx: &mut Context) {
+    pub(in crate::leader) fn ask(&mut self, cx: &mut Context) {
         if self.open.is_empty() || cx.host.net.now() < self.repeat_at {
             return;
         }
@@ -147,7 +148,7 @@ impl Additions {
         }
     }
 
-    pub(super) fn hear(&mut self, cx: &mut Context, answer: Addition) {
+    pub(in crate::leader) fn hear(&mut self, cx: &mut Context, answer: Addition) {
         let Addition { set, from, is_edited, is_stopped, kept, has_others, others } = answer;
         let Some(question) = self.open.get_mut(&set).filter(|it| it.unheard.contains(&from)) else { return };
         question.unheard.remove(&from);
@@ -180,8 +181,7 @@ impl Additions {
     fn give_up(&mut self, cx: &mut Context) {
         let stopped = self.open.iter().filter(|(_, it)| it.is_stopped && !cx.host.rules.has_any_holders());
         for set in Vec::from_iter(stopped.map(|(&set, _)| set)) {
-            let unknown =
-                |kind| KeptStop { from: Stopper::Unknown, ..holders::unknown_stop(cx.view(), kind) };
+            let unknown = |kind| KeptStop { from: Stopper::Unknown, ..table::unknown_stop(cx.view(), kind) };
             let stops = Vec::from_iter(cx.host.rules.named_stops().map(unknown));
             self.open.entry(set).and_modify(|it| it.kept.extend(stops));
             self.settle(cx, set);
@@ -189,7 +189,7 @@ impl Additions {
     }
 
     /// Takes an operator's word that the machines may move.
-    pub(super) fn release(&mut self, cx: &mut Context) {
+    pub(in crate::leader) fn release(&mut self, cx: &mut Context) {
         let open = Vec::from_iter(self.open.keys().copied());
         open.iter().for_each(|&set| self.settle(cx, set));
     }
@@ -208,10 +208,10 @@ impl Additions {
             if needs_defaults && needs_default_stops(cx.view(), set, slot) {
                 for stop in all {
                     let Some(spec) = trips.in_set((actor, None), stop, |_| false) else { continue };
-                    stops::owe_default_stop(cx, actor, stop, spec.default.clone());
+                    defaults::owe_default_stop(cx, actor, stop, spec.default.clone());
                 }
             }
-            kept.iter().for_each(|stop| holders::inherit(cx, (slot, set), stop, needs_defaults));
+            kept.iter().for_each(|stop| table::inherit(cx, (slot, set), stop, needs_defaults));
         }
         if is_stopped {
             holds::warn_shared_gateways(cx);
@@ -222,14 +222,14 @@ impl Additions {
     }
 }
 
-/// One that `apply` has added or moved counts as new once its shard has [finished](super::growth) that.
+/// One that `apply` has added or moved counts as new once its shard has [finished](crate::leader::sets::growth) that.
 fn born(view: View, set: SetId, actors: &[ActorId]) -> Vec<u32> {
     let is_joining = moves::joiners(view, set);
     let is_in = |&slot: &u32| !view.state.is_unborn(slot) && !is_joining(slot);
     slots(actors, view.shard).filter(is_in).collect()
 }
 
-pub(super) fn answer(cx: &mut Context, set: SetId, to: ShardId) {
+pub(in crate::leader) fn answer(cx: &mut Context, set: SetId, to: ShardId) {
     let view = cx.view();
     let is_edited = is_edited(view, set);
     let in_file = BTreeSet::from_iter(shards(members(&view.host.net.cluster, set).1));

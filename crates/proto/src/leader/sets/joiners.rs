@@ -10,27 +10,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{
-    Sets, holders, late, news,
+use super::Sets;
+use crate::leader::stops::{
+    defaults, late, news,
     primary_owner::{self, note_fact, stops_for},
-    restarted, standing,
+    restarted, standing, table,
 };
 use crate::{
-    ActorId, Address, Blob, Kind, Moment, Priority, SetId, ShardId, Span,
+    ActorId, Moment, SetId, ShardId, Span,
     group::GroupMessage,
     leader::{
         commits::AfterCommit,
         context::{Context, View},
     },
     net::frame::Stamp,
-    sets::{Asking, KeptStop, MemberStops, SetStop, StandingStop, StopQuery, StopQueryId, StopWord, Stopper},
-    state::{Alarm, AlarmChange, AlarmSort, Chore, Fact, Op, Raisings, SetChange, Via},
+    sets::{
+        Asking, JoinerDefault, KeptStop, MemberStops, SetStop, StopQuery, StopQueryId, StopWord, Stopper,
+    },
+    state::{Chore, Fact, Op, SetChange},
     stream::Slot,
 };
 
 const REPEAT: Span = Span::millis(50);
-/// How urgent a joiner's default stop is. It is owed until it counts.
-pub(super) const STOP_WITHIN: Span = Span::millis(20);
 /// A stop can still be on its way to an actor that left this long ago.
 const IN_FLIGHT: Span = Span::secs(10);
 
@@ -76,14 +77,19 @@ impl Sets {
             }
         }
         news.into_iter().for_each(|(set, chores)| tell_primary_owner(cx, set, chores, None));
-        self.spread_stops(cx, spreads);
+        standing::spread_stops(&mut self.spread_at, cx, spreads);
     }
 
     pub(super) fn handle_stop_word(&mut self, cx: &mut Context, word: StopWord) {
         match word {
             StopWord::News { chores, from, stamp, stops, answers } => {
                 let ours = Vec::from_iter(chores.iter().map(|it| (it.0, our_time(cx.view(), stamp, it.1))));
-                self.hear_of_holders(cx, ours, &in_our_time(cx.view(), stamp, stops));
+                standing::hear_of_holders(
+                    &mut self.spread_at,
+                    cx,
+                    ours,
+                    &in_our_time(cx.view(), stamp, stops),
+                );
                 for (chore, at, payload) in chores {
                     let Some((set, kind)) = chore.subject() else { continue };
                     let ours = our_time(cx.view(), stamp, at);
@@ -127,7 +133,7 @@ impl Sets {
                 let chores = chores.filter(|(chore, _)| is_news(*chore)).collect();
                 // A deposed leader might not know of a stop.
                 cx.log.confirm_leadership();
-                tell_primary_owner(cx, id.set, chores, Some((id, holders::member_stops(cx.view(), id.set))));
+                tell_primary_owner(cx, id.set, chores, Some((id, table::member_stops(cx.view(), id.set))));
             }
             StopWord::Answer { set, slot, asking, stops } => {
                 self.hear_primary_owner((slot, set), asking, stops)
@@ -156,7 +162,10 @@ impl Sets {
                 }
             }
             StopWord::Spread { set, stops, stamp, at } => {
-                self.take_spread(cx, set, &in_our_time(cx.view(), stamp, stops));
+                let (stops, now) = (in_our_time(cx.view(), stamp, stops), cx.now);
+                let is_announced =
+                    |slot| self.announcements.get(&(slot, set)).is_some_and(|it| it.has_reached_senders(now));
+                standing::take_spread(cx, set, &stops, is_announced);
                 if let Some(at) = at {
                     // A deposed leader might not know of a member.
                     cx.log.confirm_leadership();
@@ -190,7 +199,7 @@ fn answer_joiner(cx: &mut Context, stop_query: StopQuery) {
     } else {
         // Any key may have locked the others out.
         let unknown =
-            |it: &StandingStop| KeptStop { from: Stopper::Unknown, ..holders::unknown_stop(cx.view(), it.0) };
+            |it: &JoinerDefault| KeptStop { from: Stopper::Unknown, ..table::unknown_stop(cx.view(), it.0) };
         stops.kept.extend(stops.defaults.iter().map(unknown));
     }
     primary_owner::keep_membership(cx, set, actor);
@@ -206,7 +215,7 @@ fn end_chore(cx: &mut Context, chore: Chore) {
 }
 
 /// The default stops for an actor whose answer was wrong. Those with holders are spread to all members.
-fn recalled_stops(view: View, set: SetId, actor: ActorId) -> Vec<StandingStop> {
+fn recalled_stops(view: View, set: SetId, actor: ActorId) -> Vec<JoinerDefault> {
     let known = standing::stops_for(view, set, actor, &MemberStops::default());
     known.map_or_else(|| stops_for(view, set, actor, &BTreeSet::new()), |it| it.defaults)
 }
@@ -216,49 +225,13 @@ pub(super) fn ask_primary_owner(cx: &mut Context, set: SetId, actor: ActorId, as
 }
 
 /// Owes this actor its default stop of each of these kinds. Its ordinary turns wait behind them.
-pub(super) fn stop_joiner(cx: &mut Context, set: SetId, actor: ActorId, stops: &[StandingStop]) {
+pub(in crate::leader) fn stop_joiner(cx: &mut Context, set: SetId, actor: ActorId, stops: &[JoinerDefault]) {
     for (kind, own) in stops {
         let Some(spec) = cx.host.rules.trips().in_set((actor, None), *kind, |it| it == set) else { continue };
         let is_declared = spec.has_default && (spec.sets.is_empty() || spec.sets.contains(&set));
         let payload = own.as_ref().filter(|_| !is_declared).unwrap_or(&spec.default).clone();
-        owe_default_stop(cx, actor, *kind, payload);
+        defaults::owe_default_stop(cx, actor, *kind, payload);
         news::hold_joiner(cx, (actor.slot, set, *kind));
-    }
-}
-
-pub(super) fn owe_default_stop(cx: &mut Context, actor: ActorId, kind: Kind, payload: Blob) {
-    let op = default_stop_op(cx.view(), actor, kind, payload);
-    cx.log.record(op);
-}
-
-pub(super) fn default_stop_op(view: View, actor: ActorId, kind: Kind, payload: Blob) -> Op {
-    let alarm = Alarm {
-        from: actor,
-        to: Address::Actor(actor),
-        via: Via::NoSet,
-        kind,
-        payload,
-        priority: Priority::Safety,
-        deadline: STOP_WITHIN,
-        sort: AlarmSort::DefaultStop,
-    };
-    alarm.raise(Raisings::once(view.now))
-}
-
-/// A handler has failed at a stop that it had missed. If that has its sender's fields, they may be the cause.
-/// Its row keeps its holder.
-pub(in crate::leader) fn fall_back_on_default(cx: &mut Context, key: u64, alarm: &Alarm) {
-    let trips = cx.host.rules.trips();
-    if alarm.is_missed_stop()
-        && trips.of(alarm.from).all(|spec| spec.default != alarm.payload)
-        && let Some(fields) = late::default_of(cx.view(), alarm.from.slot, alarm.kind, alarm.via.set())
-        && *fields != alarm.payload
-    {
-        let default = Alarm { payload: fields.clone(), sort: AlarmSort::DefaultStop, ..alarm.clone() };
-        let trip = cx.state().added.alarm_trips.get(&key).map(|&trip| AlarmChange::Trip(default.key(), trip));
-        cx.log.record(default.raise(Raisings::once(cx.now)));
-        trip.into_iter().for_each(|trip| cx.log.record(Op::Alarm(trip)));
-        cx.log.record(Op::Alarm(AlarmChange::Done(key)));
     }
 }
 
@@ -307,6 +280,6 @@ fn say_to_primary_owner(cx: &mut Context, set: SetId, word: StopWord) {
     }
 }
 
-pub(super) fn say_of_stops(cx: &mut Context, shard: ShardId, word: StopWord) {
+pub(in crate::leader) fn say_of_stops(cx: &mut Context, shard: ShardId, word: StopWord) {
     cx.log.after_commit(AfterCommit::Repeat { shard, message: Box::new(GroupMessage::SetStop(word)) });
 }

@@ -11,11 +11,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    holders::{self, unknown_stop},
-    is_granted, is_in, is_member, moves,
     primary_owner::{fact, note_fact},
-    spec, standing,
+    standing,
+    table::{self, unknown_stop},
 };
+use crate::leader::sets::{is_granted, is_in, is_member, moves, spec};
 use crate::{
     ActorId, Address, EndpointId, Kind, Moment, Part, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span, Terms,
     UpperTime,
@@ -69,7 +69,7 @@ fn stop_news(
         ops.push(Op::Set(SetChange::Payload { key: (set, kind), payload: Some(payload.clone()) }));
     }
     ops.extend(owe(view, Chore::Tell { set, kind, is_stop: true }, came));
-    let kept = if is_kept { stop.kept(holders::wall_time(view)) } else { unknown_stop(view, kind) };
+    let kept = if is_kept { stop.kept(table::wall_time(view)) } else { unknown_stop(view, kind) };
     standing::tell_stop(view, set, kept, (no_later_than_now(view, stop.given), came), ops);
 }
 
@@ -132,7 +132,7 @@ pub(super) fn is_entering(view: View, slot: u32, set: SetId) -> bool {
 }
 
 /// For an actor that has left, or has been given the stops that stand.
-pub(super) fn end_entering(cx: &mut Context, slot: u32, set: SetId) {
+pub(in crate::leader) fn end_entering(cx: &mut Context, slot: u32, set: SetId) {
     let (rules, actor) = (cx.host.rules.clone(), cx.view().actor(slot));
     let stopped = rules.trips().of(actor).map(|spec| Fact::StoppedEntering(set, actor, spec.stop));
     for ended in stopped.chain([Fact::Resuming(set, actor)]) {
@@ -282,7 +282,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, frees_sets: bool, op
         }
         (Some(false), Some(set)) => {
             ops.extend(owe(view, Chore::Tell { set, kind, is_stop: false }, sent));
-            if let Some((KeptStop { from, payload, .. }, _)) = &holders::message_of(view, item, &[kind]) {
+            if let Some((KeptStop { from, payload, .. }, _)) = &table::message_of(view, item, &[kind]) {
                 standing::tell_resume(view, set, (kind, from, payload), (HolderNews::Resumed, sent), ops);
             }
         }
@@ -357,7 +357,7 @@ pub(super) fn hear_of_late_stop(
 }
 
 /// For a stop whose sender and fields are unknown.
-pub(super) fn note_stop(
+pub(in crate::leader) fn note_stop(
     cx: &mut Context,
     key @ (_, set, kind): HoldKey,
     id: Option<MessageId>,
@@ -370,26 +370,26 @@ pub(super) fn note_stop(
 }
 
 /// For a stop that the set may have had while nobody took note.
-pub(super) fn assume_stop(cx: &mut Context, set: SetId, kind: Kind) {
+pub(in crate::leader) fn assume_stop(cx: &mut Context, set: SetId, kind: Kind) {
     let mut ops = Vec::from_iter(owe(cx.view(), Chore::Tell { set, kind, is_stop: true }, cx.now));
     standing::tell_stop(cx.view(), set, unknown_stop(cx.view(), kind), (cx.now, cx.now), &mut ops);
     ops.into_iter().for_each(|op| cx.log.record(op));
 }
 
 /// Holds a joiner, which is about to get the default stop.
-pub(super) fn hold_joiner(cx: &mut Context, key: HoldKey) {
+pub(in crate::leader) fn hold_joiner(cx: &mut Context, key: HoldKey) {
     let hold = SetHold { stopped: Some(cx.now), ..hold_of(cx.view(), key) };
     cx.log.record(Op::Set(SetChange::Hold { key, hold }));
 }
 
 /// Names the latest resume that this actor has taken in the set.
-pub(super) fn last_resume(view: View, slot: u32, set: SetId) -> Option<UpperTime> {
+pub(in crate::leader) fn last_resume(view: View, slot: u32, set: SetId) -> Option<UpperTime> {
     let stops = view.host.rules.trips().of(view.actor(slot)).map(|spec| spec.stop);
     stops.filter_map(|stop| hold_of(view, (slot, set, stop)).resumed).map(|sent| sent.upper).max()
 }
 
 /// Whether the actor has taken a resume that was surely sent after a stop that came then.
-pub(super) fn is_resumed_since(view: View, key: HoldKey, stopped: Moment) -> bool {
+pub(in crate::leader) fn is_resumed_since(view: View, key: HoldKey, stopped: Moment) -> bool {
     hold_of(view, key).resumed.is_some_and(|it| !sent_before(it, stopped, view.now))
 }
 
@@ -400,7 +400,7 @@ pub(super) fn stopped_in(view: View, slot: u32, stop: Kind) -> Vec<SetId> {
 }
 
 /// Whether a resume of the set is due at this actor, whose turn may have begun.
-pub(super) fn is_resuming(view: View, slot: u32, set: SetId) -> bool {
+pub(in crate::leader) fn is_resuming(view: View, slot: u32, set: SetId) -> bool {
     view.state.added.set_broadcasts.iter().filter(|(_, of)| **of == set).any(|(id, _)| {
         matches!(view.state.inbox.item(id.stream, id.seq), Some(Slot::Pending { inbound, .. })
             if inbound.message.target == slot
@@ -409,7 +409,7 @@ pub(super) fn is_resuming(view: View, slot: u32, set: SetId) -> bool {
     })
 }
 
-pub(super) fn release_leaver(cx: &mut Context, slot: u32, set: SetId) {
+pub(in crate::leader) fn release_leaver(cx: &mut Context, slot: u32, set: SetId) {
     let rules = cx.host.rules.clone();
     for key in rules.trips().of(cx.view().actor(slot)).map(|spec| (slot, set, spec.stop)) {
         if let old @ SetHold { stopped: Some(_), .. } = hold_of(cx.view(), key) {
@@ -419,7 +419,7 @@ pub(super) fn release_leaver(cx: &mut Context, slot: u32, set: SetId) {
 }
 
 /// The stops that this shard's living members are still under, each with the resume that they lack.
-pub(super) fn held(view: View, set: SetId) -> Vec<(Kind, Kind)> {
+pub(in crate::leader) fn held(view: View, set: SetId) -> Vec<(Kind, Kind)> {
     let own = spec(view, set).into_iter().flat_map(|spec| spec.candidates_in(view.shard));
     let living = own.filter(|it| view.state.actors.contains_key(&it.slot));
     let members = living.filter(|it| is_in(view, it.slot, set) || is_entering(view, it.slot, set));

@@ -12,13 +12,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    holders::{self, holder_of, holders},
     holds::{HOLD, is_machine},
-    is_in, lists,
     primary_owner::{fact, note_fact},
-    say,
     standing::change,
+    table::{self, holder_of, holders},
 };
+use crate::leader::sets::{is_in, lists, say};
 use crate::{
     Instant, Kind, Moment, SetId, ShardId, Span,
     history::STOP,
@@ -33,7 +32,7 @@ use crate::{
 const ASK_EVERY: Span = Span::secs(1);
 
 #[derive(Debug, Default)]
-pub(super) struct Leavers {
+pub(in crate::leader) struct Leavers {
     rounds: BTreeMap<(SetId, Kind), Round>,
     ask_at: Instant,
 }
@@ -56,7 +55,7 @@ impl Round {
 
 impl Leavers {
     #[inline]
-    pub(super) fn tend(&mut self, cx: &mut Context) {
+    pub(in crate::leader) fn tend(&mut self, cx: &mut Context) {
         if self.ask_at <= cx.host.net.now() {
             self.ask(cx);
         }
@@ -78,7 +77,13 @@ impl Leavers {
         self.rounds.values().for_each(|round| round.ask(cx));
     }
 
-    pub(super) fn hear(&mut self, cx: &mut Context, stop: LeftStop, from: ShardId, has_taker: bool) {
+    pub(in crate::leader) fn hear(
+        &mut self,
+        cx: &mut Context,
+        stop: LeftStop,
+        from: ShardId,
+        has_taker: bool,
+    ) {
         let is_awaited = |round: &&mut Round| round.stop == stop && round.unheard.last() == Some(&from);
         let Some(round) = self.rounds.get_mut(&(stop.set, stop.kind)).filter(is_awaited) else { return };
         round.unheard.pop();
@@ -102,7 +107,7 @@ impl Leavers {
 }
 
 /// For a shard in which no new member waits. It stays silent while any member is stopped.
-pub(super) fn answer(cx: &mut Context, stop @ LeftStop { set, kind, .. }: LeftStop, to: ShardId) {
+pub(in crate::leader) fn answer(cx: &mut Context, stop @ LeftStop { set, kind, .. }: LeftStop, to: ShardId) {
     let view = cx.view();
     if has_stopped_member(view, set) {
         return;
@@ -165,7 +170,7 @@ pub(super) fn kept_stops(view: View, set: SetId) -> Option<(Vec<KeptStop>, bool)
 fn passed_on(view: View<'_>, set: SetId, slot: u32) -> impl Iterator<Item = (u64, &StopRow)> {
     let rows = view.state.stop_rows(slot).iter().filter(move |row| {
         [Scope::Set(set), Scope::Unknown].contains(&row.scope)
-            && (lists::is_fixed(view, set) || !holders::is_trip(view, slot, row.stop.kind))
+            && (lists::is_fixed(view, set) || !table::is_trip(view, slot, row.stop.kind))
     });
     rows.map(move |row| (holder_of(view, slot, row), row))
 }
@@ -176,7 +181,7 @@ fn has_stopped_member(view: View, set: SetId) -> bool {
 }
 
 /// Call it before the change by which these actors leave the set.
-pub(super) fn note_leavers(cx: &mut Context, set: SetId, slots: impl IntoIterator<Item = u32>) {
+pub(in crate::leader) fn note_leavers(cx: &mut Context, set: SetId, slots: impl IntoIterator<Item = u32>) {
     let slots = Vec::from_iter(slots);
     if slots.is_empty() {
         return;
@@ -262,7 +267,7 @@ impl<'a> Stops<'a> {
 }
 
 /// Whether it is the stop of one of this actor's trips, or else the usual one. Every release has noted when those end.
-pub(super) fn is_trip_or_usual(view: View, slot: u32, kind: Kind) -> bool {
+pub(in crate::leader) fn is_trip_or_usual(view: View, slot: u32, kind: Kind) -> bool {
     let (actor, trips) = (view.actor(slot), view.host.rules.trips());
     let handler = || view.host.program.handler(view.state.actor_type(slot), kind);
     match trips.of(actor).next() {

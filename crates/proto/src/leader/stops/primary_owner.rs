@@ -12,15 +12,15 @@
 
 use std::collections::BTreeSet;
 
-use super::spec;
+use crate::leader::sets::spec;
 use crate::{
     ActorId, Kind, Moment, SetId,
     leader::context::{Context, View},
-    sets::{StandingStop, sent_before},
+    sets::{JoinerDefault, sent_before},
     state::{Chore, Enrolment, Fact, Op, SetChange},
 };
 
-pub(super) fn hear_of_stop(cx: &mut Context, set: SetId, stop: Kind, at: Moment) {
+pub(in crate::leader) fn hear_of_stop(cx: &mut Context, set: SetId, stop: Kind, at: Moment) {
     if cx.host.rules.trips().is_stop(stop) != Some(true) {
         return note_fact(cx, Fact::Stopped(set, stop), Some(at));
     }
@@ -29,7 +29,7 @@ pub(super) fn hear_of_stop(cx: &mut Context, set: SetId, stop: Kind, at: Moment)
 }
 
 /// For one that has had a turn.
-pub(super) fn hear_of_resume(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
+pub(in crate::leader) fn hear_of_resume(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
     let rules = cx.host.rules.clone();
     for (stop, _) in rules.trips().pairs().filter(|pair| pair.1 == resume) {
         end_stop(cx, Fact::Open(set, stop, resume), at);
@@ -41,7 +41,7 @@ pub(super) fn hear_of_resume(cx: &mut Context, set: SetId, resume: Kind, at: Mom
 }
 
 /// For a resume that some shard had nobody to take.
-pub(super) fn hear_of_unheard(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
+pub(in crate::leader) fn hear_of_unheard(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
     if had_takers(cx.view(), set, resume, at) {
         return;
     }
@@ -57,7 +57,7 @@ pub(super) fn hear_of_unheard(cx: &mut Context, set: SetId, resume: Kind, at: Mo
 }
 
 /// For resumes that have reached an actor which was entering.
-pub(super) fn hear_of_offer(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
+pub(in crate::leader) fn hear_of_offer(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
     note_latest(cx, Fact::Offered(set, resume), at);
     let may_be_same = |unheard| sent_before(unheard, at, cx.now) && sent_before(at, unheard, cx.now);
     if !fact(cx.view(), Fact::Unheard(set, resume)).is_some_and(may_be_same) {
@@ -83,7 +83,7 @@ fn end_stop(cx: &mut Context, stop: Fact, sent: Moment) -> Option<Moment> {
 
 /// Logs an owner's news of a candidate. That replaces all that the roll says of it, so the primary owner keeps what it
 /// needs.
-pub(super) fn enrol(cx: &mut Context, set: SetId, actor: ActorId, enrolment: Enrolment) {
+pub(in crate::leader) fn enrol(cx: &mut Context, set: SetId, actor: ActorId, enrolment: Enrolment) {
     let is_primary_owner = spec(cx.view(), set).is_some_and(|it| it.primary_owner() == cx.shard);
     let stays = enrolment.left.is_none()
         && cx.state().rolls.get(&(set, actor)).is_none_or(|known| known.left.is_none())
@@ -101,7 +101,7 @@ pub(super) fn enrol(cx: &mut Context, set: SetId, actor: ActorId, enrolment: Enr
 }
 
 /// Notes until when this actor is known to have been a member. Call it before that knowledge is replaced.
-pub(super) fn keep_membership(cx: &mut Context, set: SetId, actor: ActorId) {
+pub(in crate::leader) fn keep_membership(cx: &mut Context, set: SetId, actor: ActorId) {
     let rules = cx.host.rules.clone();
     let until = cx.state().rolls.get(&(set, actor)).and_then(|known| known.left).unwrap_or(cx.now);
     if was_member(cx.view(), set, actor, until) {
@@ -140,12 +140,12 @@ pub(super) fn had_takers(view: View, set: SetId, resume: Kind, sent: Moment) -> 
 }
 
 /// The stops that a joiner must get. Members are still `held` by those, whatever the set has had.
-pub(super) fn stops_for(
+pub(in crate::leader) fn stops_for(
     view: View,
     set: SetId,
     actor: ActorId,
     held: &BTreeSet<(Kind, Kind)>,
-) -> Vec<StandingStop> {
+) -> Vec<JoinerDefault> {
     let stands =
         |pair: &(Kind, Kind)| held.contains(pair) || fact(view, Fact::Open(set, pair.0, pair.1)).is_some();
     let stops: BTreeSet<_> =
@@ -154,7 +154,7 @@ pub(super) fn stops_for(
 }
 
 /// When the latest of the stops came that stand for this actor.
-pub(super) fn latest_stop(view: View, set: SetId, actor: ActorId) -> Moment {
+pub(in crate::leader) fn latest_stop(view: View, set: SetId, actor: ActorId) -> Moment {
     let pairs = view.host.rules.trips().pairs_in(set, actor);
     let times = pairs.filter_map(|(stop, resume)| fact(view, Fact::Open(set, stop, resume)));
     times.max_by_key(|it| it.lower).unwrap_or(view.now)
@@ -174,7 +174,7 @@ fn may_precede(first: Moment, second: Moment) -> bool {
     first.upper <= second.upper || first.lower <= second.lower
 }
 
-pub(super) fn candidates(view: View<'_>, set: SetId) -> &[ActorId] {
+pub(in crate::leader) fn candidates(view: View<'_>, set: SetId) -> &[ActorId] {
     spec(view, set).map_or(&[], |it| &it.candidates)
 }
 
@@ -183,7 +183,7 @@ pub(super) fn has_stop(view: View, actor: ActorId, stop: Kind) -> bool {
 }
 
 /// Makes the open stops hold for the trips that are declared now. Call it before they are read or ended.
-pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
+pub(in crate::leader) fn follow_edits(cx: &mut Context, set: SetId) {
     let standing = cx.state().added.set_facts.of_stops(set).filter_map(|(&fact, &at)| match fact {
         Fact::Stopped(of, stop) if of == set => Some((fact, stop, None, at)),
         Fact::Open(of, stop, resume) if of == set => Some((fact, stop, Some(resume), at)),
@@ -257,7 +257,7 @@ fn recall(cx: &mut Context, set: SetId, actor: ActorId) {
 }
 
 /// Those that some candidate has in this set.
-pub(super) fn pairs_of(view: View<'_>, set: SetId) -> impl Iterator<Item = (Kind, Kind)> {
+pub(in crate::leader) fn pairs_of(view: View<'_>, set: SetId) -> impl Iterator<Item = (Kind, Kind)> {
     let (trips, candidates) = (view.host.rules.trips(), candidates(view, set));
     let has =
         move |pair| trips.stretches(candidates).any(|it| trips.pairs_in(set, it[0]).any(|own| own == pair));

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{
+use crate::state::{
     State,
-    former_stops::{FormerResume, FormerStop},
+    stops::former::{FormerResume, FormerStop},
 };
 use crate::{
     Moment, SetId,
@@ -76,7 +76,7 @@ impl State {
         self.added.set_stops.get(&list).is_some_and(|it| it.is_full)
     }
 
-    pub(super) fn apply_holder_change(&mut self, index: u64, change: &HolderChange) {
+    pub(in crate::state) fn apply_holder_change(&mut self, index: u64, change: &HolderChange) {
         match *change {
             HolderChange::FormerStop(slot, _)
             | HolderChange::FormerResume { slot, .. }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::{
+use crate::leader::{
     context::{Context, View},
     gateways::{self, is_safety_command},
 };
@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A turn that is a stop, that sends one to an endpoint, or that a rule has permitted.
-pub(super) struct BrakingTurn<'a> {
+pub(in crate::leader) struct BrakingTurn<'a> {
     pub slot: u32,
     pub author: Author,
     pub is_stop: bool,
@@ -38,7 +38,7 @@ pub(super) struct BrakingTurn<'a> {
 /// A stop must brake its actor's own endpoints, and all that it has commanded. A permitted turn must brake wherever it
 /// has asked for a safety command, and any turn where its stop is too large to be one. An endpoint with no gateway is no
 /// exception, since its next one must learn of the stop.
-pub(super) fn brake_first(cx: &mut Context, turn: &BrakingTurn<'_>, ops: &mut Vec<Op>) {
+pub(in crate::leader) fn brake_first(cx: &mut Context, turn: &BrakingTurn<'_>, ops: &mut Vec<Op>) {
     let &BrakingTurn { slot, author, is_stop, is_permitted, .. } = turn;
     open_own_lines(cx, slot);
     let own = turn.effects.iter().take_while(|it| !matches!(it, Effect::NextTurn { .. }));
@@ -70,13 +70,13 @@ pub(super) fn brake_first(cx: &mut Context, turn: &BrakingTurn<'_>, ops: &mut Ve
 
 /// Whether the effect tells an endpoint to stop now. That brakes it at any priority, from any turn.
 #[inline]
-pub(super) fn commands_stop(view: View, effect: &Effect) -> bool {
+pub(in crate::leader) fn commands_stop(view: View, effect: &Effect) -> bool {
     matches!(effect, Effect::Send { letter: Letter { to: Address::Endpoint(_), kind, .. }, terms, .. }
         if terms.release <= Span::ZERO && view.host.rules.is_stop(*kind))
 }
 
 /// Gives the commands that are themselves stops the standing of a stop's, whatever turn has sent them.
-pub(super) fn mark_stop_commands(view: View, ops: &mut [Op]) {
+pub(in crate::leader) fn mark_stop_commands(view: View, ops: &mut [Op]) {
     for op in ops {
         if gateways::issued(op).is_some_and(|(_, it)| view.host.rules.is_stop(it.outgoing.message.kind)) {
             mark_stop(std::slice::from_mut(op));
@@ -85,7 +85,7 @@ pub(super) fn mark_stop_commands(view: View, ops: &mut [Op]) {
 }
 
 /// Marks the safety commands of a stop that no trip has marked, so that they wait behind no older one.
-pub(super) fn mark_stop(ops: &mut [Op]) {
+pub(in crate::leader) fn mark_stop(ops: &mut [Op]) {
     for op in ops {
         if let Op::Line(change) = op
             && let LineChange::Issue { line, author, ref command } = **change
@@ -100,13 +100,13 @@ pub(super) fn mark_stop(ops: &mut [Op]) {
 
 /// Whether a safety command that found no gateway is no failure: nobody has sent its stop, and its endpoint has never had
 /// a gateway to move. A new machine or set starts stopped, before any can attach.
-pub(super) fn is_needless(state: &State, line: Line, command: &SafetyCommand) -> bool {
+pub(in crate::leader) fn is_needless(state: &State, line: Line, command: &SafetyCommand) -> bool {
     let is_go_safe = command.outgoing.message.kind == GO_SAFE && command.stop == Some(StopMark { id: None });
     is_go_safe && state.gateway(line.endpoint).is_none() || state.awaits_first_gateway(line)
 }
 
 /// Notes that an actor commands this endpoint. That is logged at once, since its turn may count after a stop's.
-pub(super) fn open_line(cx: &mut Context, line: Line) {
+pub(in crate::leader) fn open_line(cx: &mut Context, line: Line) {
     open_own_lines(cx, line.slot);
     if cx.state().commanded(line.slot).binary_search(&line.endpoint).is_err() {
         cx.log.record(Op::Line(Box::new(LineChange::Open(line))));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Paired, State, StopRow};
+use crate::state::{Paired, State, StopRow};
 use crate::{
     ActorId, ClientId, Cluster, Kind, Moment, Program, SetId, ShardId, Span,
     rules::{Mark, Rules, Subject, Tie, Ties},

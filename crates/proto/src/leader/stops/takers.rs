@@ -5,11 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{
-    lists,
-    primary_owner::{has_stop, note_fact, pairs_of},
-    upgrade,
-};
+use super::primary_owner::{has_stop, note_fact, pairs_of};
+use crate::leader::sets::{lists, upgrade};
 use crate::{
     ActorId, FormerFiles, Kind, LowerTime, Moment, SetId, ShardId, Trips, UpperTime,
     leader::context::{Context, View},
@@ -20,10 +17,10 @@ use crate::{
 };
 
 /// The digest of those in a list that have each stop.
-pub(super) type Takers<'a> = Memo<'a, Vec<(Kind, u64)>>;
+pub(in crate::leader) type Takers<'a> = Memo<'a, Vec<(Kind, u64)>>;
 
 /// `all` are the set's candidates.
-pub(super) fn note_takers<'a>(
+pub(in crate::leader) fn note_takers<'a>(
     cx: &mut Context,
     (set, all): (SetId, &'a [ActorId]),
     takers: &mut Takers<'a>,

@@ -10,9 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    holders::{change, holders, new_row, sender_with, unknown_stop, wall_time},
     leavers, news,
     primary_owner::note_fact,
+    table::{change, holders, new_row, sender_with, unknown_stop, wall_time},
 };
 use crate::{
     Kind, Part, SetId,
@@ -29,7 +29,7 @@ struct Record {
     has_fields: bool,
 }
 
-pub(super) fn adopt(cx: &mut Context) {
+pub(in crate::leader) fn adopt(cx: &mut Context) {
     if cx.state().has_adopted_stops() {
         return;
     }

@@ -13,11 +13,12 @@ use std::{collections::BTreeSet, hash::BuildHasher};
 use rustc_hash::FxBuildHasher;
 
 use super::{
+    defaults,
     holds::hold_machines,
-    is_in,
     primary_owner::{fact, note_fact},
-    restarted, stops,
+    restarted,
 };
+use crate::leader::sets::{is_in, joiners};
 use crate::{
     NodeId, Position, ShardId,
     brake::Line,
@@ -113,9 +114,9 @@ pub(in crate::leader) fn stop_restored_machines(cx: &mut Context) {
         // Each set may have a default of its own, which only its own resume ends.
         let sets = cluster.dynamic_sets.keys().copied().filter(|&set| is_in(cx.view(), actor.slot, set));
         let sets = Vec::from_iter(sets);
-        sets.iter().for_each(|&set| stops::stop_joiner(cx, set, actor, &[(stop, None)]));
+        sets.iter().for_each(|&set| joiners::stop_joiner(cx, set, actor, &[(stop, None)]));
         if let Some(spec) = rules.trips().in_set((actor, None), stop, |_| false).filter(|_| sets.is_empty()) {
-            stops::owe_default_stop(cx, actor, stop, spec.default.clone());
+            defaults::owe_default_stop(cx, actor, stop, spec.default.clone());
         }
     }
     hold_machines(cx);

@@ -1,9 +1,9 @@
 //! The lists in which 0.8.0 kept each actor's paired stops. Its logs still fill them, until the first leader of a later
-//! release has made [tables](super::stop_tables) of them.
+//! release has made [tables](super::table) of them.
 
 use serde::{Deserialize, Serialize};
 
-use super::{HolderChange, State, set_stops::put};
+use crate::state::{HolderChange, State, stops::sets::put};
 use crate::{Moment, SetId, sets::KeptStop};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub(crate) struct FormerStops {
 }
 
 impl State {
-    pub(super) fn apply_former_change(&mut self, index: u64, slot: u32, change: &HolderChange) {
+    pub(in crate::state) fn apply_former_change(&mut self, index: u64, slot: u32, change: &HolderChange) {
         let mut all = self.added.former_stops.get(&slot).cloned().unwrap_or_default();
         match *change {
             HolderChange::FormerStop(_, ref new) => {

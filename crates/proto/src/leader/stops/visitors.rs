@@ -12,10 +12,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    REPEAT, holds, is_in,
+    holds,
     primary_owner::{fact, note_fact},
-    restarted, say, spec,
+    restarted,
 };
+use crate::leader::sets::{REPEAT, is_in, say, spec};
 use crate::{
     EndpointId, Instant, LowerTime, Moment, SetId, ShardId, Span,
     leader::{
@@ -32,7 +33,7 @@ const REPEAT_MAX: Span = Span::secs(1);
 const SAID_AT_ONCE_MAX: usize = 16;
 
 #[derive(Debug, Default)]
-pub(super) struct Visitors {
+pub(in crate::leader) struct Visitors {
     /// When this shard's own hold began.
     hold: Option<LowerTime>,
     /// The shards that have yet to quote it.
@@ -76,14 +77,14 @@ impl Repeat {
 
 impl Visitors {
     /// A resting leader still ticks for its heartbeats, which is often enough for questions that are only repeats.
-    pub(super) fn is_idle(&self, state: &State) -> bool {
+    pub(in crate::leader) fn is_idle(&self, state: &State) -> bool {
         self.untold.is_empty()
             && self.hold == restarted::restarted_at(state)
             && self.awaited.values().all(|it| it.repeat.gap == REPEAT_MAX)
     }
 
     /// Call it on each tick.
-    pub(super) fn tend(&mut self, cx: &mut Context) {
+    pub(in crate::leader) fn tend(&mut self, cx: &mut Context) {
         self.follow_own_hold(cx);
         let any = fact(cx.view(), Fact::AnyOwnerHeld);
         if std::mem::replace(&mut self.awaited_as_of, any) != any {
@@ -114,11 +115,11 @@ impl Visitors {
             return std::mem::take(&mut self.askers).into_iter().for_each(|(to, since)| free(cx, to, since));
         }
         let sets = cx.host.net.cluster.dynamic_sets.values().filter(|it| it.primary_owner() == cx.shard);
-        let shards = sets.flat_map(|it| super::lists::shards(&it.candidates));
+        let shards = sets.flat_map(|it| crate::leader::sets::lists::shards(&it.candidates));
         self.untold.extend(shards.filter(|&it| it != cx.shard).map(|it| (it, Repeat::default())));
     }
 
-    pub(super) fn hear(&mut self, cx: &mut Context, word: HoldWord) {
+    pub(in crate::leader) fn hear(&mut self, cx: &mut Context, word: HoldWord) {
         self.follow_own_hold(cx);
         match word {
             HoldWord::Holding { owner, began } => {
@@ -188,7 +189,7 @@ fn members_of(view: View, owner: ShardId) -> BTreeSet<u32> {
 }
 
 /// A machine with no trip can join a set whose owner is held.
-pub(super) fn brake_joiner(cx: &mut Context, slot: u32, set: SetId) {
+pub(in crate::leader) fn brake_joiner(cx: &mut Context, slot: u32, set: SetId) {
     if spec(cx.view(), set).is_some_and(|it| fact(cx.view(), Fact::OwnerHeld(it.primary_owner())).is_some()) {
         brake(cx, slot);
         holds::warn_shared_gateways(cx);

@@ -5,9 +5,9 @@
 //! Another actor may command the machine on its behalf, so a hold also covers the endpoints that it may stand for.
 
 use super::{
-    holders, parking,
+    parking,
     primary_owner::{fact, note_fact},
-    restarted, visitors,
+    restarted, table, visitors,
 };
 use crate::{
     ActorId, Address, Cluster, EndpointId, EndpointSpec, FIRST_SPAWNED_SLOT, Held, Kind, LowerTime, Moment,
@@ -67,7 +67,7 @@ pub(super) fn is_equipment(view: View, shard: ShardId) -> bool {
     view.host.net.cluster.shard(shard).is_some_and(|it| it.pool == Pool::Equipment)
 }
 
-pub(super) fn has_endpoints(view: View) -> bool {
+pub(in crate::leader) fn has_endpoints(view: View) -> bool {
     view.host.net.cluster.endpoints.iter().any(|spec| spec.shards.contains(&view.shard))
 }
 
@@ -87,7 +87,7 @@ pub(super) fn is_machine(view: View, slot: u32) -> bool {
     needs_hold(view, slot) || view.host.rules.trips().of(view.actor(slot)).next().is_some()
 }
 
-pub(super) fn note_hold(cx: &mut Context, hold: Fact) {
+pub(in crate::leader) fn note_hold(cx: &mut Context, hold: Fact) {
     if fact(cx.view(), Fact::HasHeld) != Some(cx.now) {
         note_fact(cx, Fact::HasHeld, Some(cx.now));
     }
@@ -99,7 +99,7 @@ pub(in crate::leader) fn hold(cx: &mut Context, slot: u32) {
     brake(cx, slot);
 }
 
-pub(super) fn brake(cx: &mut Context, slot: u32) {
+pub(in crate::leader) fn brake(cx: &mut Context, slot: u32) {
     // The stop that it may lack would have superseded every resume that was decided before now.
     let (shard, ended, stop) = (cx.shard, cx.now, Box::new((HOLD, StopSort::Whole)));
     cx.log.record(Op::Guard(GuardChange::DateStop {
@@ -132,7 +132,7 @@ pub(super) fn warn_shared_gateways(cx: &mut Context) {
     }
 }
 
-pub(super) fn brake_endpoint(cx: &mut Context, endpoint: EndpointId) {
+pub(in crate::leader) fn brake_endpoint(cx: &mut Context, endpoint: EndpointId) {
     gateways::brake_for_hold(cx, Line { endpoint, slot: HOLDER });
 }
 
@@ -155,7 +155,7 @@ pub(in crate::leader) fn bar_safety_commands(
     {
         return;
     }
-    let by_holder = holders::refusal(cx.view(), slot, ops);
+    let by_holder = table::refusal(cx.view(), slot, ops);
     let (mut refusals, is_resumed) = (Vec::new(), ends_hold(ops));
     for (line, command) in ops[first..].iter_mut().filter_map(gateways::issued) {
         let instead = SafetyCommand::go_safe(line, command.ended);
@@ -181,7 +181,7 @@ pub(in crate::leader) fn bar_safety_commands(
 
 /// Whether a command may go on this line, behind these changes of its actor.
 pub(in crate::leader) fn check_hold(view: View, line: Line, ops: &[Op]) -> Result<(), Reason> {
-    holders::refusal(view, line.slot, ops).map_or(Ok(()), Err)?;
+    table::refusal(view, line.slot, ops).map_or(Ok(()), Err)?;
     refusal(view, line, ends_hold(ops)).map_or(Ok(()), Err)
 }
 
@@ -310,17 +310,17 @@ pub(super) fn resumes_machine(view: View, actor: ActorId, kind: Kind) -> bool {
 }
 
 /// Takes an operator's word that the machines may move.
-pub(super) fn release_machines(cx: &mut Context) {
+pub(in crate::leader) fn release_machines(cx: &mut Context) {
     for hold in Vec::from_iter(holds(cx.state())) {
         if let Fact::Held(actor) = hold {
-            holders::release_inherited(cx, actor.slot);
+            table::release_inherited(cx, actor.slot);
         }
         note_fact(cx, hold, None);
     }
 }
 
 /// When the latest hold began, if any stands.
-pub(super) fn held_at(state: &State) -> Option<LowerTime> {
+pub(in crate::leader) fn held_at(state: &State) -> Option<LowerTime> {
     let began = state.added.set_facts.get(&Fact::HasHeld)?;
     holds(state).next().map(|_| began.lower)
 }

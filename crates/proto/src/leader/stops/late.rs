@@ -12,9 +12,10 @@
 use std::collections::BTreeSet;
 
 use super::{
-    holders::{self, LateStop},
-    lists, news, spec,
+    news,
+    table::{self, LateStop},
 };
+use crate::leader::sets::{lists, spec};
 use crate::{
     Address, Blob, COMMAND_LIFE_MAX, Kind, Lane, Moment, NodeId, SetId, Span,
     brake::Shift,
@@ -47,7 +48,7 @@ pub(in crate::leader) enum Taken {
 }
 
 /// Takes the stops that the node `by` is a witness of. The other witnesses are answered too, so they need not tell of them.
-pub(super) fn take_witnessed(cx: &mut Context, stops: Vec<OwedStop>, stamp: Stamp, by: NodeId) {
+pub(in crate::leader) fn take_witnessed(cx: &mut Context, stops: Vec<OwedStop>, stamp: Stamp, by: NodeId) {
     let shift = Shift { theirs: stamp.timeline(cx.host.net.drift_ppm()).at(cx.host.net.now()), ours: cx.now };
     let all = stops.into_iter().map(|it| shift.owed(it));
     let noted =
@@ -95,7 +96,7 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
     }
     // Even if a resume has ended the stop, its sender's earlier moves must not follow it.
     fence_before_late(cx, owed);
-    let (slot, since) = (owed.slot, holders::wall_time(cx.view()));
+    let (slot, since) = (owed.slot, table::wall_time(cx.view()));
     if cx.state().has_had_turn(slot, &stop, name, cx.now) {
         return Taken::Latched;
     }
@@ -108,7 +109,7 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
     // An actor that is yet to be born has no table. Its turn writes the row.
     let late = match cx.state().is_unborn(slot) {
         true => LateStop::New,
-        false => holders::take_late_stop(cx, slot, (&stop, since), is_meant),
+        false => table::take_late_stop(cx, slot, (&stop, since), is_meant),
     };
     let needs_turn = match late {
         LateStop::Ended => false,
@@ -117,7 +118,7 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
     };
     let stop = if is_default { Stop { from: Stopper::Nobody, payload: default, ..stop } } else { stop };
     let owed_turn = cx.state().owed_turn(Likeness::of_stop(slot, &stop));
-    let replay = || needs_turn.then(|| holders::replay(cx, (slot, stop.scope), &stop.kept(since)));
+    let replay = || needs_turn.then(|| table::replay(cx, (slot, stop.scope), &stop.kept(since)));
     let Some(key) = owed_turn.or_else(replay) else { return Taken::Void };
     if !cx.state().added.alarm_trips.contains_key(&key) {
         cx.log.record(Op::Alarm(AlarmChange::Trip(key, name)));
@@ -177,7 +178,7 @@ pub(super) fn note_turn(
 }
 
 /// A new actor may be owed stops from before its birth.
-pub(super) fn wake_stops(cx: &mut Context, slot: u32) {
+pub(in crate::leader) fn wake_stops(cx: &mut Context, slot: u32) {
     let (added, to) = (&cx.state().added, Address::Actor(cx.view().actor(slot)));
     let own =
         added.alarm_trips.keys().filter(|key| added.alarms.get(key).is_some_and(|it| it.alarm.to == to));

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use crate::state::State;
 use crate::{
     Kind, ShardId,
     rules::{ClosingTurn, Date, RuleId},
@@ -32,7 +32,7 @@ pub(crate) struct StopDate {
 }
 
 impl State {
-    pub(super) fn date_stop(
+    pub(in crate::state) fn date_stop(
         &mut self,
         index: u64,
         slot: u32,
@@ -74,7 +74,7 @@ impl State {
     }
 
     /// A timer's trip is about to take that one's place, and a resume that may undo it must still see the earlier one.
-    pub(super) fn keep_undated_trip(&mut self, index: u64, shard: ShardId, slot: u32) {
+    pub(in crate::state) fn keep_undated_trip(&mut self, index: u64, shard: ShardId, slot: u32) {
         if let Some(trip) = self.undated_trip(shard, slot) {
             let former = self.added.former_trip_turns.get(&slot).copied();
             self.added.former_trip_turns.set(index, slot, Some(trip.later(former)));
@@ -82,7 +82,7 @@ impl State {
     }
 
     /// The actor has retired.
-    pub(super) fn forget_stops(&mut self, index: u64, slot: u32) {
+    pub(in crate::state) fn forget_stops(&mut self, index: u64, slot: u32) {
         self.added.forgotten_dates.set(index, Some(slot), None);
         self.added.stop_dates.set(index, slot, None);
         self.added.stop_tables.set(index, slot, None);

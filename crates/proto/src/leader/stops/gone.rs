@@ -8,7 +8,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{primary_owner::note_fact, say};
+use super::primary_owner::note_fact;
+use crate::leader::sets::say;
 use crate::{
     ActorId, ShardId, UpperTime,
     leader::context::{Context, View},
@@ -59,14 +60,14 @@ pub(in crate::leader) fn ask_after(cx: &mut Context, all: &BTreeSet<ActorId>, la
     }
 }
 
-pub(super) fn answer(cx: &mut Context, to: ShardId, slots: &[u32]) {
+pub(in crate::leader) fn answer(cx: &mut Context, to: ShardId, slots: &[u32]) {
     let slots = Box::from_iter(slots.iter().copied().filter(|&slot| cx.state().has_retired(slot)));
     if !slots.is_empty() {
         say(cx, to, SetWord::Retired { from: cx.shard, slots });
     }
 }
 
-pub(super) fn hear(cx: &mut Context, shard: ShardId, slots: &[u32]) {
+pub(in crate::leader) fn hear(cx: &mut Context, shard: ShardId, slots: &[u32]) {
     for fact in slots.iter().map(|&slot| Fact::Gone(ActorId { shard, slot })) {
         if !cx.state().added.set_facts.contains_key(&fact) {
             note_fact(cx, fact, Some(cx.now));

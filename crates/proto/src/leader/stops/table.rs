@@ -11,7 +11,8 @@
 
 use std::sync::Arc;
 
-use super::{gone::was_gone, is_granted, is_in, late, lists, news};
+use super::{gone::was_gone, late, news};
+use crate::leader::sets::{is_granted, is_in, lists};
 use crate::{
     Address, Kind, Moment, Part, Priority, Reason, SetId, Span, UpperTime,
     history::RESUME,
@@ -35,7 +36,7 @@ const HOLDERS: &str = "holders";
 /// A stop's time can seem this much later once other shards have passed it on.
 const BLUR: Span = Span::millis(20);
 
-pub(super) fn holders(view: View<'_>) -> Holders<'_> {
+pub(in crate::leader) fn holders(view: View<'_>) -> Holders<'_> {
     Holders { shard: view.shard, state: view.state, rules: view.host.rules, program: &**view.host.program }
 }
 
@@ -47,7 +48,7 @@ pub(super) fn wall_time(view: View) -> crate::history::WallTime {
     view.host.observer.wall_time(view.host.net.now())
 }
 
-pub(super) fn unknown_stop(view: View, kind: Kind) -> KeptStop {
+pub(in crate::leader) fn unknown_stop(view: View, kind: Kind) -> KeptStop {
     KeptStop::new(kind, Stopper::Nobody, Default::default(), wall_time(view))
 }
 
@@ -152,7 +153,7 @@ pub(super) fn new_row(
 
 /// Gives each of a holder's stops a row of its own, where an edit has begun to pair them by a field. Call it before a
 /// new leader's first turn.
-pub(super) fn follow_edits(cx: &mut Context) {
+pub(in crate::leader) fn follow_edits(cx: &mut Context) {
     let view = cx.view();
     let slots = view.state.stopped_actors().filter(|_| view.host.rules.has_any_holders());
     let rows = slots.flat_map(|slot| view.state.stop_rows(slot).iter().map(move |row| (slot, row)));
@@ -435,13 +436,13 @@ fn is_held_by_key(view: View, slot: u32, row: &StopRow) -> bool {
     binding().all(|it| !it.is_whole) && binding().any(|it| it.is_closed(&view.state.cells))
 }
 
-pub(super) fn note_joiner(cx: &mut Context, slot: u32, set: SetId) {
+pub(in crate::leader) fn note_joiner(cx: &mut Context, slot: u32, set: SetId) {
     if cx.state().kept_resumes(slot).iter().any(|it| !it.joined.contains(&set)) {
         cx.log.record(change(StopChange::Join(slot, set)));
     }
 }
 
-pub(super) fn note_leaver(cx: &mut Context, slot: u32, set: SetId) {
+pub(in crate::leader) fn note_leaver(cx: &mut Context, slot: u32, set: SetId) {
     if cx.state().stop_rows(slot).iter().any(|it| it.speaks_for(set)) {
         cx.log.record(change(StopChange::Leave(slot, set)));
     }
@@ -476,7 +477,7 @@ pub(super) fn holder_of(view: View, slot: u32, row: &StopRow) -> u64 {
 }
 
 /// The stops of a dynamic set that this shard's members are still under.
-pub(super) fn member_stops(view: View, set: SetId) -> MemberStops {
+pub(in crate::leader) fn member_stops(view: View, set: SetId) -> MemberStops {
     let mut all = MemberStops { lacking: news::held(view, set), ..MemberStops::default() };
     let mut known = Vec::new();
     for slot in lists::present(view, set) {
@@ -559,7 +560,12 @@ pub(super) fn take_late_stop(
 
 /// Gives a new member of a set one of that set's stops. With `is_braked`, a default stop or a hold comes with it, which
 /// can stand for its turn unless a rule pairs it.
-pub(super) fn inherit(cx: &mut Context, (slot, set): (u32, SetId), stop: &KeptStop, is_braked: bool) {
+pub(in crate::leader) fn inherit(
+    cx: &mut Context,
+    (slot, set): (u32, SetId),
+    stop: &KeptStop,
+    is_braked: bool,
+) {
     let (view, to) = (cx.view(), (slot, Some(set)));
     let handles = view.host.program.handler(view.state.actor_type(slot), stop.kind).is_some();
     let Some(resumes) = holders(view).resumes_of(slot, stop.kind).filter(|_| handles) else { return };
@@ -585,7 +591,7 @@ pub(super) fn replay(cx: &mut Context, (slot, set): (u32, Option<SetId>), stop: 
         kind: stop.kind,
         payload: stop.payload.clone(),
         priority: Priority::Safety,
-        deadline: super::stops::STOP_WITHIN,
+        deadline: super::defaults::STOP_WITHIN,
         sort: match stop.from {
             Stopper::Nobody => AlarmSort::DefaultStop,
             _ => AlarmSort::Replay { from: stop.from.clone(), since: stop.since },

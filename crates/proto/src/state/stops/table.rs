@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{State, set_stops::push_within};
+use crate::state::{State, stops::sets::push_within};
 use crate::{
     FIRST_SPAWNED_SLOT, Kind, Moment, SetId, UpperTime,
     rules::digest,
@@ -218,7 +218,7 @@ impl State {
         self.added.has_adopted_stops.contains_key(&())
     }
 
-    pub(super) fn apply_stop_change(&mut self, index: u64, change: &StopChange) {
+    pub(in crate::state) fn apply_stop_change(&mut self, index: u64, change: &StopChange) {
         if let StopChange::Add(_, row) | StopChange::Adopt(_, row) = change
             && let Stopper::UnmetKey(name) = &row.stop.from
         {

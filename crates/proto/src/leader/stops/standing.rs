@@ -14,13 +14,11 @@
 use std::collections::BTreeSet;
 
 use super::{
-    Sets,
-    holders::{self, holders, unknown_stop},
-    is_in, lists, news,
+    news,
     primary_owner::{self, fact, note_fact},
-    recipients, spec,
-    stops::say_of_stops,
+    table::{self, holders, unknown_stop},
 };
+use crate::leader::sets::{is_in, joiners::say_of_stops, lists, recipients, spec};
 use crate::{
     ActorId, Instant, Kind, LowerTime, Moment, SetId, ShardId, Span,
     leader::context::{Context, View},
@@ -60,7 +58,7 @@ fn paired(view: View, set: SetId, kind: Kind) -> Vec<(Kind, Kind)> {
     own.filter(|&pair| rules.pairs_in_set(pair, |target| target.is_in_set(cluster, set))).collect()
 }
 
-pub(super) fn is_paired(view: View, set: SetId, kind: Kind) -> bool {
+pub(in crate::leader) fn is_paired(view: View, set: SetId, kind: Kind) -> bool {
     !paired(view, set, kind).is_empty()
 }
 
@@ -203,12 +201,12 @@ fn has_room(view: View, set: SetId, own: Holder) -> bool {
 }
 
 /// The stops that go with these chores.
-pub(super) fn untold(view: View, set: SetId) -> Vec<SetStop> {
+pub(in crate::leader) fn untold(view: View, set: SetId) -> Vec<SetStop> {
     view.state.set_stops(StopList::Untold(set)).into()
 }
 
 /// The primary owner has committed this chore.
-pub(super) fn note_told(cx: &mut Context, chore: Chore) {
+pub(in crate::leader) fn note_told(cx: &mut Context, chore: Chore) {
     if let Chore::Holder { set, holder, news: HolderNews::Stopped } = chore {
         cx.log.record(change(HolderChange::EndSetStop(StopList::Untold(set), holder)));
         if cx.state().is_full(StopList::Untold(set)) {
@@ -217,80 +215,81 @@ pub(super) fn note_told(cx: &mut Context, chore: Chore) {
     }
 }
 
-impl Sets {
-    /// Takes a shard's news of holders, ahead of the rest that came with it. Its times are on this shard's timeline.
-    pub(super) fn hear_of_holders(
-        &mut self,
-        cx: &mut Context,
-        chores: Vec<(Chore, Moment)>,
-        stops: &[SetStop],
-    ) {
-        let news = Vec::from_iter(chores.into_iter().filter_map(|(chore, at)| match chore {
-            Chore::Holder { set, holder, news } => Some((set, holder, news, at)),
-            _ => None,
-        }));
-        let Some(&(set, ..)) = news.first() else { return };
-        list_unnamed(cx, set);
-        for (set, holder, news, at) in news {
-            match (news, stops.iter().find(|it| it.holder == holder)) {
-                (HolderNews::Stopped, Some(stop)) => {
-                    open(cx, set, SetStop { came: at, ..stop.clone() });
-                    self.spread_at = Instant::LONG_AGO;
-                }
-                (HolderNews::Stopped, None) => note_fact(cx, Fact::TooManyStops(set), Some(cx.now)),
-                (HolderNews::Unheard, _) if primary_owner::had_takers(cx.view(), set, holder.resume, at) => {}
-                (HolderNews::Resumed | HolderNews::Unheard, _) => {
-                    end(cx, set, holder, at);
-                    if is_paired(cx.view(), set, holder.stop) {
-                        end(cx, set, Holder { name: None, ..holder }, at);
-                    }
+/// Takes a shard's news of holders, ahead of the rest that came with it. Its times are on this shard's timeline.
+pub(in crate::leader) fn hear_of_holders(
+    spread_at: &mut Instant,
+    cx: &mut Context,
+    chores: Vec<(Chore, Moment)>,
+    stops: &[SetStop],
+) {
+    let news = Vec::from_iter(chores.into_iter().filter_map(|(chore, at)| match chore {
+        Chore::Holder { set, holder, news } => Some((set, holder, news, at)),
+        _ => None,
+    }));
+    let Some(&(set, ..)) = news.first() else { return };
+    list_unnamed(cx, set);
+    for (set, holder, news, at) in news {
+        match (news, stops.iter().find(|it| it.holder == holder)) {
+            (HolderNews::Stopped, Some(stop)) => {
+                open(cx, set, SetStop { came: at, ..stop.clone() });
+                *spread_at = Instant::LONG_AGO;
+            }
+            (HolderNews::Stopped, None) => note_fact(cx, Fact::TooManyStops(set), Some(cx.now)),
+            (HolderNews::Unheard, _) if primary_owner::had_takers(cx.view(), set, holder.resume, at) => {}
+            (HolderNews::Resumed | HolderNews::Unheard, _) => {
+                end(cx, set, holder, at);
+                if is_paired(cx.view(), set, holder.stop) {
+                    end(cx, set, Holder { name: None, ..holder }, at);
                 }
             }
         }
     }
+}
 
-    /// Sends each shard that is owed them the stops that stand.
-    pub(super) fn spread_stops(&mut self, cx: &mut Context, owed: Vec<(SetId, ShardId, Moment)>) {
-        let (now, is_due) = (cx.host.net.now(), self.spread_at <= cx.host.net.now());
-        for (set, shard, at) in owed {
-            let named =
-                || cx.state().set_stops(StopList::Standing(set)).iter().filter(|it| it.holder.name.is_some());
-            // A repeat does not begin the wait again.
-            let stood = |it: &SetStop| Span::micros(holders::wall_time(cx.view()) - it.stop.since);
-            let is_ripe = |it: &&SetStop| cx.now.since(it.sent).most.max(stood(it)) >= SPREAD_AFTER;
-            let stops = Vec::from_iter(named().filter(is_ripe).cloned());
-            if named().next().is_none() {
-                cx.log.record(Op::Set(SetChange::Done(Chore::Spread { set, shard })));
-            } else if is_due && !stops.is_empty() {
-                let (at, stamp) =
-                    ((stops.len() == named().count()).then_some(at), Stamp { at: now, moment: cx.now });
-                say_of_stops(cx, shard, StopWord::Spread { set, stops, stamp, at });
-                self.spread_at = now + SPREAD_AFTER;
-            }
+/// Sends each shard that is owed them the stops that stand.
+pub(in crate::leader) fn spread_stops(
+    spread_at: &mut Instant,
+    cx: &mut Context,
+    owed: Vec<(SetId, ShardId, Moment)>,
+) {
+    let (now, is_due) = (cx.host.net.now(), *spread_at <= cx.host.net.now());
+    for (set, shard, at) in owed {
+        let named =
+            || cx.state().set_stops(StopList::Standing(set)).iter().filter(|it| it.holder.name.is_some());
+        // A repeat does not begin the wait again.
+        let stood = |it: &SetStop| Span::micros(table::wall_time(cx.view()) - it.stop.since);
+        let is_ripe = |it: &&SetStop| cx.now.since(it.sent).most.max(stood(it)) >= SPREAD_AFTER;
+        let stops = Vec::from_iter(named().filter(is_ripe).cloned());
+        if named().next().is_none() {
+            cx.log.record(Op::Set(SetChange::Done(Chore::Spread { set, shard })));
+        } else if is_due && !stops.is_empty() {
+            let (at, stamp) =
+                ((stops.len() == named().count()).then_some(at), Stamp { at: now, moment: cx.now });
+            say_of_stops(cx, shard, StopWord::Spread { set, stops, stamp, at });
+            *spread_at = now + SPREAD_AFTER;
         }
     }
+}
 
-    /// Gives this shard's members the set's stops that they lack. Their times are on this shard's timeline.
-    pub(super) fn take_spread(&mut self, cx: &mut Context, set: SetId, stops: &[SetStop]) {
-        // Any other joiner has yet to ask the primary owner, and a resume could still pass it by.
-        let has_asked = |slot| {
-            news::is_entering(cx.view(), slot, set)
-                && self.announcements.get(&(slot, set)).is_some_and(|it| it.has_reached_senders(cx.now))
-        };
-        let own = lists::slots(primary_owner::candidates(cx.view(), set), cx.shard);
-        let members = own.filter(|&it| {
-            cx.state().actors.contains_key(&it) && (is_in(cx.view(), it, set) || has_asked(it))
-        });
-        for slot in Vec::from_iter(members) {
-            for SetStop { holder, stop, sent, .. } in stops {
-                if has_trip(cx.view(), set, cx.view().actor(slot), *holder) {
-                    let KeptStop { kind, from, payload, since, .. } = stop.clone();
-                    let stop = Stop { kind, from, payload, scope: Some(set), given: *sent };
-                    if holders::take_late_stop(cx, slot, (&stop, since), |_, _| true)
-                        == holders::LateStop::New
-                    {
-                        holders::replay(cx, (slot, Some(set)), &stop.kept(since));
-                    }
+/// Gives this shard's members the set's stops that they lack. Their times are on this shard's timeline.
+pub(in crate::leader) fn take_spread(
+    cx: &mut Context,
+    set: SetId,
+    stops: &[SetStop],
+    is_announced: impl Fn(u32) -> bool,
+) {
+    // Any other joiner has yet to ask the primary owner, and a resume could still pass it by.
+    let has_asked = |slot| news::is_entering(cx.view(), slot, set) && is_announced(slot);
+    let own = lists::slots(primary_owner::candidates(cx.view(), set), cx.shard);
+    let members =
+        own.filter(|&it| cx.state().actors.contains_key(&it) && (is_in(cx.view(), it, set) || has_asked(it)));
+    for slot in Vec::from_iter(members) {
+        for SetStop { holder, stop, sent, .. } in stops {
+            if has_trip(cx.view(), set, cx.view().actor(slot), *holder) {
+                let KeptStop { kind, from, payload, since, .. } = stop.clone();
+                let stop = Stop { kind, from, payload, scope: Some(set), given: *sent };
+                if table::take_late_stop(cx, slot, (&stop, since), |_, _| true) == table::LateStop::New {
+                    table::replay(cx, (slot, Some(set)), &stop.kept(since));
                 }
             }
         }
@@ -311,7 +310,7 @@ fn list_unnamed(cx: &mut Context, set: SetId) {
             && is_paired(cx.view(), set, stop)
             && !cx.state().set_stops(StopList::Standing(set)).iter().any(is_listed)
         {
-            let since = holders::wall_time(cx.view()) - cx.now.since(came).least.0 / 1000;
+            let since = table::wall_time(cx.view()) - cx.now.since(came).least.0 / 1000;
             let (holder, stop) =
                 (Holder { stop, resume, name: None }, KeptStop { since, ..unknown_stop(cx.view(), stop) });
             list_stop(cx, set, SetStop { holder, stop, sent: came, came });
@@ -357,7 +356,7 @@ fn resumed(view: View, set: SetId, holder: Holder) -> Option<Moment> {
 }
 
 /// For a shard that may lack some of the set's stops.
-pub(super) fn owe_spread(cx: &mut Context, set: SetId, shard: ShardId) {
+pub(in crate::leader) fn owe_spread(cx: &mut Context, set: SetId, shard: ShardId) {
     if cx.state().set_stops(StopList::Standing(set)).iter().any(|it| it.holder.name.is_some()) {
         cx.log.record(Op::Set(SetChange::Owe { chore: Chore::Spread { set, shard }, at: cx.now }));
     }
@@ -365,7 +364,7 @@ pub(super) fn owe_spread(cx: &mut Context, set: SetId, shard: ShardId) {
 
 /// Names the listed stops by the rules that a primary owner's new leader has. One that they no longer pair is left to
 /// any resume.
-pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
+pub(in crate::leader) fn follow_edits(cx: &mut Context, set: SetId) {
     let list = StopList::Standing(set);
     for old in cx.state().set_stops(list).to_vec() {
         let named = |it: KeptStop| (holders_of(cx.view(), set, (it.kind, &it.from, &it.payload)), it);
@@ -389,7 +388,7 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
 }
 
 /// Whether a holder may have stopped the set, so that only a query can say what a new member needs.
-pub(super) fn needs_stop_query(view: View, set: SetId) -> bool {
+pub(in crate::leader) fn needs_stop_query(view: View, set: SetId) -> bool {
     let has_had_news = || view.state.added.set_stops.contains_key(&StopList::Standing(set));
     !view.state.set_stops(StopList::Standing(set)).is_empty()
         || primary_owner::pairs_of(view, set).any(|it| is_paired(view, set, it.0))
@@ -397,7 +396,7 @@ pub(super) fn needs_stop_query(view: View, set: SetId) -> bool {
 }
 
 /// All that a joiner must get, with what the `members` are still under. `None` if some stops are unknown.
-pub(super) fn stops_for(
+pub(in crate::leader) fn stops_for(
     view: View,
     set: SetId,
     actor: ActorId,
@@ -430,7 +429,7 @@ pub(super) fn stops_for(
 }
 
 /// For a shard that has not watched the set's stops. The set may have had those that this member is under.
-pub(super) fn adopt_stops(cx: &mut Context, slot: u32, set: SetId) {
+pub(in crate::leader) fn adopt_stops(cx: &mut Context, slot: u32, set: SetId) {
     let mut ops = Vec::new();
     let may_be_its = |scope| scope == Scope::Unknown || scope == Scope::Set(set);
     for own in cx.state().stop_rows(slot).iter().filter(|it| may_be_its(it.scope)) {
@@ -451,7 +450,7 @@ pub(in crate::leader) fn release_stops(cx: &mut Context) {
     Vec::from_iter(full.copied()).into_iter().for_each(|it| note_fact(cx, it, None));
 }
 
-pub(super) fn report_too_many(cx: &mut Context, set: SetId) {
+pub(in crate::leader) fn report_too_many(cx: &mut Context, set: SetId) {
     let name = spec(cx.view(), set).map(|it| it.name.clone()).unwrap_or_default();
     cx.host.report_trouble(TOO_MANY_STOPS, format_args!("an actor waits to join {name}"));
 }

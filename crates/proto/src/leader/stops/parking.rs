@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 
 use super::{
-    holds, is_in, moves,
+    defaults, holds,
     primary_owner::{fact, note_fact},
-    stops,
 };
+use crate::leader::sets::{is_in, moves};
 use crate::{
     EndpointId, FIRST_SPAWNED_SLOT, Order, Reason,
     leader::{
@@ -60,7 +60,7 @@ pub(in crate::leader) fn park_again(cx: &mut Context, slot: u32) -> bool {
 }
 
 /// It is owed its default stops, or is held. Either way it waits for a resume, also if its endpoint comes later.
-pub(super) fn stop_machine(cx: &mut Context, slot: u32) {
+pub(in crate::leader) fn stop_machine(cx: &mut Context, slot: u32) {
     default_stops(cx.view(), slot).into_iter().for_each(|op| cx.log.record(op));
     if holds::needs_hold(cx.view(), slot) {
         holds::hold(cx, slot);
@@ -73,7 +73,7 @@ fn default_stops(view: View, slot: u32) -> Vec<Op> {
     // A set may have a default of its own, which its own resume ends.
     let specs =
         kinds.into_iter().filter_map(|kind| trips.in_set((actor, None), kind, |set| is_in(view, slot, set)));
-    specs.map(|it| stops::default_stop_op(view, actor, it.stop, it.default.clone())).collect()
+    specs.map(|it| defaults::default_stop_op(view, actor, it.stop, it.default.clone())).collect()
 }
 
 /// Adds the default stops to the changes of a turn, if that resumes a parked machine.
