@@ -68,7 +68,8 @@ struct Feed<T> {
     freshness: Freshness,
     /// What the shard had committed when a leader first answered.
     at_call: Option<[u64; 2]>,
-    /// For a reader that came with no place: how many records the first ring had at its first page. Otherwise zero.
+    /// For a reader that came with no cursor, and a shard that was there then: how many records the first ring had at its
+    /// first page. Otherwise zero.
     began: u64,
     overrun: Overrun<T>,
 }
@@ -112,12 +113,13 @@ impl<S: Source> Pages<S> {
         only: Option<ShardId>,
         after: Cursor,
     ) -> Result<Self, ReadError> {
+        let began = if after == Cursor::default() { u64::MAX } else { 0 };
         let (inquiries, cursor) =
             (Inquiries::new(client), after.bind(name_hash(client.cluster_name()), S::RINGS)?);
         let (feeds, heads, awaited, unreached, poll_at, failure) = Default::default();
         let mut pages =
             Self { source, inquiries, cursor, only, feeds, heads, awaited, unreached, poll_at, failure };
-        pages.add_feeds();
+        pages.add_feeds_since(began);
         Ok(pages)
     }
 
@@ -169,6 +171,10 @@ impl<S: Source> Pages<S> {
 
     /// Begins to read the shards that it has no feed of. Any answer may show that `apply` has added some.
     fn add_feeds(&mut self) {
+        self.add_feeds_since(0);
+    }
+
+    fn add_feeds_since(&mut self, began: u64) {
         let known = self.inquiries.client().directory().cluster().shards.len() as u32;
         let all = self.only.map_or(0..known, |only| only.0..only.0 + 1);
         for shard in all.skip(self.feeds.len()).map(ShardId) {
@@ -181,7 +187,7 @@ impl<S: Source> Pages<S> {
                 freshness: Freshness::Current,
                 at_call: None,
                 overrun: Overrun::new(),
-                began: if end[0].mark.next == 0 { u64::MAX } else { 0 },
+                began,
             };
             self.feeds.insert(shard, feed);
             self.awaited.insert(shard);
