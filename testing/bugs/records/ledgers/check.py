@@ -10,6 +10,7 @@ import sys
 from collections import Counter, defaultdict
 from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parent.parent))
 import cuts
@@ -291,8 +292,8 @@ class Judge:
                     if "(Superseded" in word:
                         self.need("false_superseded", self.gave_way(a, told), a, word)
                     if "(TimeLost" in word:
-                        cuts = self.faults(sent[0], told)
-                        self.need("false_time_lost", any(it[0] == "power" for it in cuts), a)
+                        is_cut = any(it[0] == "power" for it in self.faults(sent[0], told))
+                        self.need("false_time_lost", is_cut or self.meets_restore(sent[0], told), a)
                     odd = re.search(
                         r"\((NoSuch|NoHandler|Restored|Forbidden|InvalidGroup|TooLarge|NotA)", word
                     )
@@ -320,8 +321,17 @@ class Judge:
                 return True
         kinds = zip(a["to"], a.get("kinds") or [a["kind"]] * len(a["to"]))
         return any(
-            self.was_superseded(*it, a.get("key"), self.doubted_since(sent, told), told) for it in kinds
+            self.was_superseded(
+                to, kind, a.get("key"), self.doubted_since(self.decided_at(a, kind), told), told
+            )
+            for to, kind in kinds
         )
+
+    def decided_at(self, a: dict[str, Any], kind: str) -> int:
+        """A resume that a timer's handler sends counts from when the timer was set."""
+        timer = self.acts.get(a["turn"]["id"], {}) if "turn" in a else {}
+        is_timers_resume = kind in ANY_KEY and timer.get("do") in ("timer", "stimer")
+        return sent_at(timer if is_timers_resume else a)[0]
 
     def patience(self, sends):
         """An actor's message that nothing holds for its last 8 s arrives, since no fault lasts so long."""
@@ -366,7 +376,18 @@ class Judge:
                         and self.places[a["turn"]["run"]] > self.places[b["turn"]["run"]]
                     )
                     first, second = (y, x) if is_swapped else (x, y)
-                    self.need("reordered", first["s"][0] <= second["s"][1], a, x, b, y)
+                    is_in_order = first["s"][0] <= second["s"][1] or self.passes_uncommitted_stop(b, a, x)
+                    self.need("reordered", is_in_order, a, x, b, y)
+
+    def passes_uncommitted_stop(self, b: dict[str, Any], a: dict[str, Any], ran: dict[str, Any]) -> bool:
+        """An ordinary turn's stop, `a`, has no place in the order until that turn is committed. It surely was, once
+        anything that it had sent or set began to run."""
+        if "turn" not in a or (a["turn"]["part"], b["turn"]["part"]) != ("body", "latch"):
+            return False
+        is_edited = any(it[0] in ("edit", "apply") for it in self.record["faults"])
+        is_stop = ran["kind"] in ("stop", "revoke") or (is_edited and ran["kind"] == "halt")
+        caused = (it for it in self.turns if it["by"] == a["turn"]["run"])
+        return is_stop and all(b["turn"]["s"][0] < it["s"][1] for it in caused)
 
     def timers(self):
         told, self.retried = defaultdict(list), {it["id"] for it in self.runs.values() if it["note"]["fails"]}

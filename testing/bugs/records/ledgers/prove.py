@@ -6,6 +6,7 @@ changes the record for the checks of backups instead.
 """
 
 import sys
+from itertools import pairwise
 
 sys.dont_write_bytecode = True
 import check
@@ -40,6 +41,17 @@ def changes(j):
     def swap():
         j.places[turn["run"]], j.places[earlier["run"]] = j.places[earlier["run"]], j.places[turn["run"]]
 
+    def pass_committed_stop():
+        """A safety turn's message passes a stop, after another message of the stop's turn has run."""
+        (_, other), (stop, late) = next(
+            pair for pair in pairwise(ran) if pair[0][0]["turn"] is pair[1][0]["turn"]
+        )
+        at = other["s"][1] + MS
+        safety_turn = stop["turn"] | dict(run=-1, part="latch", s=[at, at], t1=at)
+        j.places[-1] = 0
+        first = 1, stop | dict(turn=safety_turn), late | dict(s=[at, at])
+        j.order({0: [(0, stop, late | dict(kind="stop", s=[at + MS, at + MS])), first]})
+
     def first_outcome(it):
         return it["results"] and it["results"][0]["outcome"]
 
@@ -67,6 +79,7 @@ def changes(j):
         "twice": lambda: j.got[send["id"], turn["actor"]].append(turn),
         "no_outcome": lambda: j.got.pop((send["id"], turn["actor"])),
         "reordered": swap,
+        "reordered, of a stop": pass_committed_stop,
         "garbled": lambda: turn.update(sound=False),
         "false_sender": lambda: turn.update({"from": "client"}),
         "late": lambda: turn.update(t1=send["turn"]["s"][1] + send["within"] * MS + 1),
@@ -107,7 +120,8 @@ def prove(path):
     make = changes_of_cuts if sound.record["cuts"] else changes
     for name in make(sound):
         make(judge := check.Judge(path))[name]()
-        unnoticed += [name] * (len(judge.judge().failed[name]) <= len(sound.failed[name]))
+        checked = name.split(",")[0]
+        unnoticed += [name] * (len(judge.judge().failed[checked]) <= len(sound.failed[checked]))
     print(len(make(sound)), "changes; not noticed:", unnoticed)
     return bool(unnoticed)
 

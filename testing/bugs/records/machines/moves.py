@@ -11,6 +11,7 @@ import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from itertools import zip_longest
 from typing import Any
 
 sys.dont_write_bytecode = True
@@ -331,14 +332,16 @@ def first_resume(record: Fields, by: str, targets: list[str], since: float) -> f
 
 def check_stays(record: Fields, machine: str) -> Iterator[tuple[Any, ...]]:
     stays, moved = record["stays"][machine], moves(record, machine)
-    for stay, later in zip(stays, [*stays[1:], None]):
+    for stay, later, next_stay in zip_longest(stays, stays[1:], stays[2:]):
         unparked = later["began"] if later else FOREVER
         if stay["parked"] < FOREVER:
             wrong = [it for it in moved if stay["parked"] < it < unparked]
             yield "parked_machine_moves", not wrong, machine, stay, wrong[:1]
         if later:
             resumed = first_resume(record, "default", [machine, *later["sets"]], unparked)
-            wrong = [it for it in moved if unparked < it < resumed]
+            # After the next move, the resume of the newest sets frees it.
+            until = min(resumed, next_stay["began"] if next_stay else FOREVER)
+            wrong = [it for it in moved if unparked < it < until]
             yield "moves_before_resume", not wrong, machine, later, wrong[:1]
 
 
@@ -389,12 +392,19 @@ def forget_resumes(record: Fields) -> None:
     record["sends"] = [it for it in record["sends"] if it["kind"] != "resume"]
 
 
+def move_when_unparked(record: Fields) -> None:
+    """At the start of one stay, which another follows if any does."""
+    machine = max(MACHINES, key=lambda it: len(record["stays"][it]))
+    began = record["stays"][machine][1]["began"] + 1e-6
+    record["signals"][machine].append(dict(what="command", more=dict(began=began)))
+
+
 def forget_trips(record: Fields) -> None:
     record["signals"][MACHINES[0]] = [it for it in record["signals"][MACHINES[0]] if it["what"] != "trip"]
 
 
 CHANGES = dict(
-    moves_before_resume=forget_resumes,
+    moves_before_resume=move_when_unparked,
     moves_while_stopped=forget_resumes,
     false_braked=forget_trips,
     parked_machine_moves=lambda record: record["stays"][MACHINES[0]][0].update(parked=0),

@@ -19,7 +19,7 @@ from checks.rules import Rules
 from stalls import Stalls
 
 STEPS = """chains gates link deliveries zones outcomes order service permits interlocks gatherings windows demands
-    timers questions children history brakes resumes stopped_zones
+    timers questions children history brakes replays resumes stopped_zones
     spent_permits closings latches timer_times stops_timers brake_times failed_resumes
     restarts supersessions starts holds late_turns lone_trips"""
 # What a user would expect, but the documents do not promise. These are counted, and fail only a strict run.

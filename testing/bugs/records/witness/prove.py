@@ -86,6 +86,15 @@ def corruptions(j):
         j.r["turn"].append(Record(vars(turn) | {"run": -1, "t1": turn.t0 + 3 * MS}))
         fail(s, "handler_failed", "the handler failed: it passed the deadline")
 
+    def replay(s, **changes):
+        fields = {"run": s.turns[0].run, "id": s.id, "key": s.key}
+        j.r["replay"].append(Record(fields | changes))
+
+    def lost_before_restore():
+        s = send(**plain)
+        j.r["in_doubt"].append(Record({"since": s.lo - 2, "at": s.lo - 1}))
+        fail(s, "time_lost")
+
     plain, accepted = {"how": "one", "kind": "op", "run": 0}, lambda s: s.reports[0].outcome == "accepted"
     command = lambda kind: send(lambda s: j.counted[s.run].kind == kind, how="command")
     hot = lambda **want: send(to=["account/0"], **want)
@@ -149,6 +158,7 @@ def corruptions(j):
     yield "false_expired", lambda: fail(send(within=2000, **plain), "expired")
     yield "false_superseded", lambda: fail(hot(**plain), "superseded")
     yield "false_time_lost", lambda: fail(send(**plain), "time_lost")
+    yield "false_time_lost", lost_before_restore
     yield "false_reason", lambda: fail(send(**plain), "no_such_target")
     yield "reordered", lambda: shift(hot(how="one", run=0, within=200).turns, 9000, "t0")
     yield "reordered_across_parts", across_parts
@@ -266,6 +276,13 @@ def corruptions(j):
     )
     yield "stale_resume", lambda: shift([s for s in j.sends.values() if s.kind == "resume"], -9000, "hi")
     yield "joined_unstopped", stopped_join
+    yield "false_replay", lambda: replay(send(kind="resume", how="broadcast"))
+    yield "false_replay", lambda: replay(s := send(kind="stop", how="broadcast"), key=s.key + 1)
+    yield "false_replay", lambda: replay(send(kind="stop", how="broadcast"), id=1)
+    yield (
+        "false_replay",
+        lambda: replay(s := send(kind="stop", how="broadcast")) or alter(s.turns[0], sender=None),
+    )
 
     yield (
         "stale_latch",

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from . import MS, ZONES, grouped, in_time
 from .messages import NO_FAULT
+from .restarts import STOPS
 
 FOREVER = 1 << 62
 
@@ -179,6 +180,18 @@ class Brakes:
                 old,
                 new,
             )
+
+    def replays(self):
+        """Only a stop is replayed, with its own sender and fields, to an actor or a set that it was sent to."""
+        for replay in (it for it in self.r["replay"] if it.run in self.counted):
+            t, s = self.counted[replay.run], self.sends.get(replay.id)
+            is_true = t.kind in STOPS and (not replay.id or self.may_be_unrecorded(replay.id))
+            if s:
+                sender = s.by if s.run else "Client"
+                is_sent = (s.kind, s.key) == (t.kind, replay.key) and t.actor in s.to and s.lo <= t.t0
+                is_true = t.kind in STOPS and is_sent and (t.sender or "").split()[:1] == [sender]
+            self.require(is_true, "false_replay", s, t)
+            self.figures["replays"] += 1
 
     def resumes(self):
         for turns in grouped(in_time(self.kinds["stop"], self.kinds["resume"]), lambda t: t.actor).values():

@@ -93,9 +93,10 @@ class Messages:
         for turn in [*self.counted.values(), *self.commands]:
             if turn.id in self.sends:
                 self.sends[turn.id].turns.append(turn)
-            elif turn.id:  # A client that is killed may not have recorded its last send.
-                unrecorded = turn.id >> 32 in self.ended and self.names[turn.id >> 32] == "client-1"
-                self.require(unrecorded, "ghost", "sent by a turn that does not count", turn)
+            elif turn.id:
+                self.require(
+                    self.may_be_unrecorded(turn.id), "ghost", "sent by a turn that does not count", turn
+                )
         for turn in self.counted.values():
             self.require(not turn.latch or turn.latch in self.counted, "ghost", "saw an undone latch", turn)
         for t in (t for t in self.r["turn"] if t.fails):
@@ -108,6 +109,21 @@ class Messages:
                 self.require(send, "ghost", "a report on nothing", report)
                 send and send.reports.append(report)
         self.posted = [s for s in self.sends.values() if s.how not in UNREPORTED and s.how != "child"]
+
+    def may_be_unrecorded(self, id: int) -> bool:
+        """A client that is killed may not have recorded its last send."""
+        return id >> 32 in self.ended and self.names[id >> 32] == "client-1"
+
+    def waited_through_restore(self, s: Record, report: Record) -> bool:
+        return any(s.lo < restore.since < report.at for restore in self.r["in_doubt"])
+
+    def may_have_ended_in_restore(self, s: Record, last: Record) -> bool:
+        """A client that is killed before the backup never hears that its waiting messages were `TimeLost`."""
+        if last.final:
+            return last.why == "time_lost" and self.waited_through_restore(s, last)
+        killed, released = self.ended.get(s.id >> 32, 0), s.hi + s.release * MS
+        restores = (f for f in self.r["fault"] if f.name == "restore")
+        return any(f.since < killed < f.at and f.since < released + 2000 * MS for f in restores)
 
     def late_turns(self):
         """A turn after the cluster had come to rest must have been waiting for its time, not for a restart."""
@@ -261,7 +277,8 @@ class Messages:
                 s.by.startswith("crane") or any({*o.to} & {*s.to} for o in later), "false_superseded", s, r
             )
         elif r.why == "time_lost":
-            self.require(BLACKOUTS & {*self.faults(s.lo, r.at)}, "false_time_lost", s, r)
+            is_true = BLACKOUTS & {*self.faults(s.lo, r.at)} or self.waited_through_restore(s, r)
+            self.require(is_true, "false_time_lost", s, r)
         elif r.why == "forbidden":
             self.require(s.how == "command" and s.by.startswith("account"), "false_reason", s, r)
         elif r.why in NEVER | {"retired"}:
@@ -367,7 +384,8 @@ class Messages:
                 elif taken and single and s.within >= 2000:
                     self.require(s.turns, "accepted_lost", s, s.reports)
                 elif taken and s.within >= 70_000:
-                    self.require(s.turns or BLACKOUTS & {*faults}, "accepted_lost", s, s.reports)
+                    is_ended = self.may_have_ended_in_restore(s, last)
+                    self.require(s.turns or is_ended or BLACKOUTS & {*faults}, "accepted_lost", s, s.reports)
                     if s.how == "one" and BLACKOUTS & {*faults} and s.id >> 32 not in self.ended:
                         self.require(s.turns, "time_lost_though_sender_ran", s, s.reports)
             if s.kind == "work" and calm:

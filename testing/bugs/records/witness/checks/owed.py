@@ -96,6 +96,9 @@ class Owed:
             self.require(e["reason"] == "dropped", "history", e)
         self.figures["history_gaps"] = len(gaps)
         messages = [e for e in events if e["event"] == "message" and "message" in e]
+        # The history says which turns were replays, and those count with the default stops.
+        for e in (e for e in messages if e.get("from", "").endswith(", replayed")):
+            e["message"] = {}
         delivered = Counter(
             (e["actor"], e["kind"], e["message"].get("id", 0))
             for e in messages

@@ -84,6 +84,12 @@ impl Run {
         self.send(&Order::new("command", "op", vec![format!("hoist/{}", cx.index())], priority, within), cx);
     }
 
+    /// A replayed stop is no delivery of its message, so the turn is recorded as a default stop's.
+    fn replay(&self, msg: Msg) -> Msg {
+        record(json!({"is": "replay", "run": self.id, "id": msg.id, "key": msg.key}));
+        Msg::of(&msg.kind)
+    }
+
     fn end(self, chain: &mut Chain, msg: &Msg, latch: &Chain, cx: &Turn) -> Handled {
         // A timer that fails must count in the end, unless it is doomed.
         let fails = msg.fails && (cx.sender().is_some() || msg.kind == "doomed" || fastrand::bool());
@@ -232,6 +238,7 @@ impl HandleSafety<Msg> for Ledger<true> {
     const BUDGET: Duration = micros(60);
     fn handle(latch: &mut Chain, msg: Msg, cx: &mut SafetyContext) -> Handled {
         let (run, before) = (Run::begin(cx), latch.clone());
+        let msg = if cx.is_replay() { run.replay(msg) } else { msg }; // Not in 0.7.0.
         match msg.kind.as_str() {
             "stop" => run.command(Priority::Safety, 20, cx),
             "resume" => latch.stopped = false,
