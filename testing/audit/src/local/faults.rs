@@ -82,6 +82,7 @@ impl Cluster {
         let began = Instant::now();
         while began.elapsed() < secs(10) {
             self.heal()?;
+            self.operator.release_restart()?;
             if self.operator.finds_all_seated()? {
                 return Ok(true);
             }
@@ -192,12 +193,15 @@ impl Cluster {
         let (disk, aside) = (self.disk(other), self.work.join("aside"));
         self.processes[other].kill()?;
         self.damage(Fault::Wipe)?;
-        replace(&aside, &disk)?;
-        fs::remove_dir_all(&disk)?;
+        // A copy would count as a second bad disk, and the shard would rightly wait for an operator.
+        fs::create_dir_all(&disk)?;
+        fs::rename(&disk, &aside)?;
         [self.bad_disk, other].into_iter().try_for_each(|node| self.processes[node].run())?;
         sleep(millis(1_200));
         self.processes[other].kill()?;
-        replace(&disk, &aside)
+        fs::create_dir_all(&disk)?;
+        fs::remove_dir_all(&disk)?;
+        Ok(fs::rename(&aside, &disk)?)
     }
 
     fn border(&self, inside: &[usize], directions: &[bool], weather: Weather) {

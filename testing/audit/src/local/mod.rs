@@ -81,7 +81,8 @@ impl Local {
         let mut deck = Vec::new();
         let left = || (began.ns + self.seconds * SECOND - now().ns).max(0) / MS;
         sleep(millis(1_500));
-        while !self.calm && !self.orderly && left() > 0 {
+        let has_faults = !self.calm && !self.orderly;
+        while has_faults && left() > 0 {
             if kinds.contains(&Fault::RollBack)
                 && (!work.path().join("backup").exists() || cluster.rng.u8(..8) == 0)
             {
@@ -114,6 +115,7 @@ impl Local {
             // A node that was told to end may take a second over it, and is started again after that.
             for _ in 0..2 {
                 cluster.heal()?;
+                cluster.operator.release_restart()?;
                 writeln!(log, "{} heal", now().ns / MS)?;
                 sleep(millis(cluster.rng.u64(50..700).min(left() as u64)));
             }
@@ -124,6 +126,9 @@ impl Local {
             nodes.iter_mut().chain(&mut cluster.operator.added).try_for_each(Process::run)?;
             if !loads.iter_mut().map(Process::is_running).collect::<Result<Vec<_>, _>>()?.contains(&true) {
                 return Ok(());
+            }
+            if has_faults {
+                cluster.operator.release_restart()?;
             }
             sleep(millis(200));
         }

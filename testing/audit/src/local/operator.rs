@@ -7,9 +7,12 @@ use fastrand::Rng;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::time::{Duration, Instant};
 
 /// An earlier command may still be at work, and a node may still be starting.
 const FINAL_APPLIES: usize = 6;
+
+const RELEASE_EVERY: Duration = Duration::from_secs(1);
 
 /// Its commands and the node that it adds do not pass through the relay.
 pub(super) struct Operator {
@@ -21,6 +24,8 @@ pub(super) struct Operator {
     file: PathBuf,
     drained: Option<u32>,
     commands: Vec<Child>,
+    /// The latest `release restart`, and when it was given.
+    release: Option<(Child, Instant)>,
     pub added: Option<Process>,
 }
 
@@ -34,8 +39,9 @@ impl Operator {
     ) -> anyhow::Result<Operator> {
         let file = site.write(work, "direct", &relay.direct()[..site.nodes as usize], replace_after)?;
         let (work, records, commands) = (work.into(), records.into(), Vec::new());
+        let (drained, release, added) = (None, None, None);
         let operator =
-            Operator { site, work, records, replace_after, file, drained: None, commands, added: None };
+            Operator { site, work, records, replace_after, file, drained, commands, release, added };
         let issued = operator.start("key issue operator --operator")?.wait()?;
         anyhow::ensure!(issued.success(), "no operator's key was issued; see operator.log");
         Ok(operator)
@@ -82,6 +88,17 @@ impl Operator {
     fn order(&mut self, arguments: &str) -> anyhow::Result<()> {
         let command = self.start(&format!("{arguments} --timeout 5"))?;
         self.commands.push(command);
+        Ok(())
+    }
+
+    /// Ends any restart hold, under which machines neither move nor join sets. It does nothing if none stands.
+    pub(super) fn release_restart(&mut self) -> anyhow::Result<()> {
+        if let Some((command, given)) = &mut self.release
+            && (command.try_wait()?.is_none() || given.elapsed() < RELEASE_EVERY)
+        {
+            return Ok(());
+        }
+        self.release = Some((self.start("release restart --timeout 2")?, Instant::now()));
         Ok(())
     }
 
@@ -139,7 +156,7 @@ impl Operator {
 
 impl Drop for Operator {
     fn drop(&mut self) {
-        for command in &mut self.commands {
+        for command in self.commands.iter_mut().chain(self.release.as_mut().map(|it| &mut it.0)) {
             if let Err(error) = command.kill().and_then(|()| command.wait()) {
                 eprintln!("an operator's command may still be running: {error}");
             }
