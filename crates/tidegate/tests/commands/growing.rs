@@ -257,6 +257,7 @@ pub(crate) fn a_client_with_seeds_follows_an_addition_at_a_full_stop(site: &Site
     // It is sent while the nodes refuse the client, and lands after the client has read the layout again.
     assert_ne!(reached(), Some(2));
     eventually(|| reached() == Some(3));
+    eventually(|| stop_quay(&client) == Some(3));
 }
 
 pub(crate) fn a_parked_machine_raises_no_alert_and_is_listed(site: &Site) {

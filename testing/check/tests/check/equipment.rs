@@ -159,8 +159,8 @@ fn a_trip_brakes_once_and_lets_nothing_pass_until_its_command_comes() {
     scene.finds(&[(Duplicate, 1), (LostBrake, 1)]);
 }
 
-#[test]
-fn only_a_default_stop_closes_the_trip_of_a_stop_that_missed() {
+/// The crane's stop is refused, and a default stop begins at this time. Gives that turn's command too.
+fn with_default_stop(after_ms: Nanos) -> (Scene, Signal) {
     let mut scene = Scene::new();
     let stop = scene.withhold(scene.stop);
     // The default stop takes the missed one's place in the latch.
@@ -168,7 +168,7 @@ fn only_a_default_stop_closes_the_trip_of_a_stop_that_missed() {
     let is_here = |draft: &Draft| draft.author == Author::Actor(CRANE, Part::Latch);
     let turn = scene.drill.find(|draft| is_turn(stop.message)(draft) && is_here(draft));
     (turn.at, turn.event) =
-        (scene.due + 5 * MS, Event::Delivery { message, stamp: 0, took: 0, latch_turns: 0 });
+        (scene.due + after_ms * MS, Event::Delivery { message, stamp: 0, took: 0, latch_turns: 0 });
     let default = Passed { message, stamp: Record::stamp(turn.at), ..stop };
     let is_mine = |draft: &Draft| matches!(draft.event, Event::Report { target: CRANE, .. });
     if let Event::Report { outcome, .. } =
@@ -176,12 +176,31 @@ fn only_a_default_stop_closes_the_trip_of_a_stop_that_missed() {
     {
         *outcome = Outcome::Refused(Why::Overloaded);
     }
+    (scene, Signal::Command(default))
+}
+
+#[test]
+fn only_a_default_stop_closes_the_trip_of_a_stop_that_missed() {
+    let (mut scene, command) = with_default_stop(5);
     scene.hand(1, Signal::Trip(NAME));
     // The default stop is lost, and the resume and the ten lifts before the next stop pass the open trip.
     assert!(scene.drill.verdict().violations[&LostBrake] > 11);
-    scene.hand(6, Signal::Command(default));
+    scene.hand(6, command);
     let brakes = scene.finds(&[]);
     assert_eq!((brakes.braked, brakes.default_stops), (8, 1));
+}
+
+#[test]
+fn a_default_stop_closes_a_later_trip_only_if_that_is_of_an_earlier_stop_and_comes_with_its_command() {
+    let lost_brakes = |began_ms, trip_ms, command_ms| {
+        let (mut scene, command) = with_default_stop(began_ms);
+        scene.hand(trip_ms, Signal::Trip(NAME));
+        scene.hand(command_ms, command);
+        scene.drill.verdict().violations.get(&LostBrake).copied().unwrap_or(0)
+    };
+    assert_eq!(lost_brakes(5, 7, 8), 0);
+    assert!(lost_brakes(-2, 7, 8) > 10, "the stop was due after the turn began");
+    assert!(lost_brakes(5, 9, 8) > 10, "the trip came after the command");
 }
 
 /// The crane's stop is refused, and trips at 7 ms. A replay, which `change` may spoil, began at 5 ms and is handed over at 8.
