@@ -2,11 +2,11 @@
 
 use super::Router;
 use crate::{
-    Lane, Peer, Priority, Span,
+    Lane, Peer, Priority, Reason, Span,
     leader::{commits::AfterCommit, context::Context, group::wide_sends::Settled, losses},
     net::frame::Receipt,
     state::{Op, StreamChange},
-    stream::{MessageId, Status},
+    stream::{MessageId, Party, Status},
 };
 
 impl Router {
@@ -91,6 +91,7 @@ impl Router {
 
     fn settle(&mut self, cx: &mut Context, settled: Vec<Settled>) {
         let settled = losses::repeat_displaced_stops(cx, settled);
+        let settled = expire_lapsed_commands(cx, settled);
         for (first, count, status) in crate::leader::sets::doubt_stale(cx.view(), settled) {
             // Only a failure has a bound on its report.
             if !matches!(status, Status::Delivered { .. }) {
@@ -131,4 +132,24 @@ impl Router {
             }
         }
     }
+}
+
+/// A new leader voids each permitted command that has expired, which its gateway cannot tell from one that a rule withdrew.
+fn expire_lapsed_commands(cx: &Context, settled: Vec<Settled>) -> Vec<Settled> {
+    let is_superseded = |(first, _, status): &Settled| matches!((first.stream.party, status), (Party::Client(_), Status::Missed(why)) if **why == Reason::Superseded);
+    if !settled.iter().any(is_superseded) {
+        return settled;
+    }
+    let mut told = Vec::new();
+    for run in settled {
+        let ids = (run.0.seq..run.0.seq + u64::from(run.1)).map(|seq| MessageId { seq, ..run.0 });
+        let has_lapsed = |id| cx.state().has_lapsed(id, cx.now.upper);
+        if is_superseded(&run) && ids.clone().any(has_lapsed) {
+            let status = |id| if has_lapsed(id) { Status::missed(Reason::Expired) } else { run.2.clone() };
+            told.extend(ids.map(|id| (id, 1, status(id))));
+        } else {
+            told.push(run);
+        }
+    }
+    told
 }
