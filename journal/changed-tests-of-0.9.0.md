@@ -217,3 +217,43 @@ Nobody else has checked these.
 | `a_report_keeps_its_bound_after_a_loss_of_power` | Its cut goes both ways, and it forbids an early report. | [It could never have passed.](bugs/drill-9.md) |
 | `under_loss_with_a_follower_dead_…` | The loss ends after its assertion. | The lab's audit, which it had never reached, needs a large answer. |
 | `nor_does_one_that_dies_just_after_a_queue` | It has 15 more cases beside its first. | |
+
+## Four changes that only their authors had read
+
+A model that wrote none of them read them on b8a3933f.
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| The drill's checker of trips | A default stop also closes one trip that comes directly ahead of its command. | decided, but had no test | The manual gives a default stop to a trip whose stop gets no turn. That stop was due before the turn, so any resume that may follow the turn ends it too. A test now has the true case, and plants a stop that was due later and a trip that came after the command. |
+| `one_command_brakes_every_machine_…` | It waits 2 s before it kills the zone. | as strict in what it asserts | It no longer tries a zone that dies before a gateway's first proof, which by [lease-1](bugs/0.8.0/lease-1.md) trips but is not called braked. The wait is for a time, so a starved host can still fail it. |
+| `a_shared_rule_does_not_forget_when_actors_are_added` | It demands the refusal, adds by `apply`, and then makes a full stop. | decided | The permit must still outlast both the addition and the stop. |
+| `actors_that_are_appended_on_a_retired_node_…` | Likewise, and it repeats its stop until that succeeds. | decided | A broadcast fails while its set's members have yet to start. |
+| `a_client_with_seeds_follows_an_addition_at_a_full_stop` | It adds a planner, and broadcasts a note. | weaker | No stop was sent after the full stop. One is again. |
+| The drill's blame | Where failures are usual, a fault is charged only if chance would give as many in one run of 1,000, where it was 10. | as strict | It moves failures between a report's rows, and no violation or excuse reads those. A kill under loss must still be charged, and so must a lone failure at a strike. |
+
+## The record checks' false alarms
+
+Nobody else has checked these.
+
+| Check | Change | By the manual | Planted |
+|---|---|---|---|
+| The witness's deliveries, order and history | A replay counts as a default stop. | [A replay is no delivery.](../docs/brakes.md#trips) | The new `false_replay` notices a replayed resume, and a replay with other fields, with no sender, or of nothing that was sent. |
+| The witness's `false_time_lost`, and the ledgers' | A message may be `TimeLost` if it waited through a restore. | [After a restore](../docs/backups.md#after-a-restore) | One that was sent after the restore, and one with no fault |
+| The witness's `accepted_lost` | Such a message need not run. Nor need one whose client was killed for the backup, if it was due within the 2 s before or later. | The same | The old case, with a kill |
+| The ledgers' `false_superseded` | A resume from a timer's turn counts from when the timer was set. | [Timers](../docs/timers.md) | The old case |
+| The ledgers' `reordered` | A safety turn's message may pass an ordinary turn's stop, unless something that this turn had sent was already running. | [A stop has its place once its turn is committed.](../docs/guarantees.md#delivery) | A stop whose turn's other message has run |
+| `moves.py`: `moves_before_resume` | A stay's check ends at the next `unpark`. | [Moving a machine](../docs/applying.md#moving-a-machine) | A move just after an `unpark` |
+| The audit's `lost_join` and `stuck` | The judge is unchanged. Its operator ends restart holds, and `two-blank` renames the disk that it used to copy. | [Restarts](../docs/restarts.md) | The judge's own tests |
+
+## Older scripts that edited files
+
+An edit with a restart no longer takes effect, so these could not run, or passed with nothing tried. Their ports are in `testing/bugs/turns`. Nobody else has checked them, and none was seen to fail, since the releases with those bugs lack the commands.
+
+| Script | Port |
+|---|---|
+| admitted-14 of 0.6.0 | The window narrows by `apply --full-stop`, which takes longer than a kill. So the turns take 3 s for 300 ms. No turn may count, and one that counted before the stop spoils the run. |
+| admitted-21 of 0.6.0 | The trip comes by `apply --full-stop`. The program has `proceed` from the start, which is stricter, and the button's stop must be delivered. |
+| healing-2 | The machine is added by `apply`, and resumed before its stop. `release restart` follows each start. |
+| stale-button of 0.7.0 | The button is paused through the `apply`, so that it still learns of the machine only after the restart. |
+
+fleet-16's script has a second case, with 5 s before `apply`, and CI runs both.

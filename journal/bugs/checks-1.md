@@ -59,7 +59,7 @@ The cost: a drill that fills its machine can now exit with 2 where it gave 0.
 
 ## What is left
 
-- The audit with all its faults failed six of seven runs, and three checks raise false alarms, since they [lag the manual](../record-check-of-0.8.0.md#every-failure). One of those runs, in which a node refused to start after `add-node`, is not fully traced.
+- The false alarms of the long audit and the record checks are [mended](../changed-tests-of-0.9.0.md#the-record-checks-false-alarms). One old run, in which a node refused to start after `add-node`, was never traced, and it has not shown again.
 - The audit still lets any wait for a core excuse.
 - It takes any of a shard's three nodes for its leader, and takes an eighth of a window as enough even where the worker had far more to spare.
 - A new leader still says `Expired` of a message that a rule held, so `expect_withheld` in `crates/tidegate/tests/api/stored.rs` still tries again after a takeover.
