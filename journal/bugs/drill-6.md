@@ -148,3 +148,7 @@ In that run an accepted group missed too, which was not traced. Before these fix
 [Waitlisted groups](../group-layers.md#what-waitlisting-broke) made accepted ones miss in `member-moves-behind-a-long-turn`. That workload still fails with seed 29, one of 33, where a group's booking lapses twice beside the first long timer.
 
 A second fix for `late-turn-before-a-dear-one` was built too, in 7f647fed: the job ends its batch at the first accepted message that a late start has shut out. It passed that workload as well, refuses nothing, and would also cover a start that a stall has made late. It was run on no other workload, so the refusal at dispatch was kept.
+
+## Toward 0.9.0
+
+[Keeping the plan](../keeping-the-plan.md#random-workloads) has eleven more causes and their fixes, and those that are left. The expected failure is now one workload that fails on nearly every seed.

@@ -1,6 +1,6 @@
 # drill-8: reports are late and accepted work misses without processor time
 
-Status: partly fixed
+Status: fixed
 
 Found by the project's own drills. With 10% loss, and one core for the drill and two busy loops, two runs of 27bd9fb had 114 and 0 late reports, and 109 and 37 accepted misses.
 
@@ -18,8 +18,8 @@ Three seeds were too few. 0.7.0 had one miss in all their 12 runs, and a change 
 
 The cost: for some seconds after stalls, a client sees no `Accepted` for a message with up to 305 ms to spare, groups need not leave room for it, and a payload that is logged in pieces can be refused.
 
-Those misses have since been traced, and that test passes ([keeping the plan](../keeping-the-plan.md#a-node-that-loses-its-core)). The script also has loss and late reports.
+Those misses have since been traced, and that test passes ([keeping the plan](../keeping-the-plan.md#a-node-that-loses-its-core)). The script then passed four times of four. The margin is still a forecast, so a stall that is over five times the recent worst can make a miss.
 
-Test, expected to fail: `testing/bugs/run.py drill-8`.
+Tests: that one, and `testing/bugs/run.py drill-8`.
 
 With 20% loss and no load, 12 shards had 63 takeovers in 30 s, and a deposed home rests for up to 16 s. One seed of `where_commits_halt_the_log_is_kept_short_for_stops` so never had all shards at home at once, and never began. At such loss a simulated drill now starts once each shard has one leader. The takeovers were not looked into.

@@ -18,11 +18,13 @@ Test: `workloads::nothing_that_is_accepted_misses`, with `full-threads.toml`. Te
 
 ## What is left
 
-In the simulator, at the sudden start of two to four times the load that fits, a run of the whole of `mixed` still has 4 to 21 misses and up to 272 late reports. No fix was tried for the last two.
+In the simulator, at the sudden start of two to four times the load that fits, a run of the whole of `mixed` still has 4 to 21 misses and up to 272 late reports.
 
 - **Groups** that were accepted before the steps grew. Each hop of their votes then takes a step. Planning hops with the node's recent worst delay halved the misses, but it would refuse groups after every stall, and was not kept.
 - **Large turns.** Turns that send 40 to 240 kB queue for the log, and hold their actors for over 100 ms. Their actors' reports wait, and a few accepted messages miss. Undoing such a turn three stalls sooner gained nothing. The job should refuse large sends of low priority while turns queue.
 - **Takeovers.** A stop that waits for a long step deposes its leader, and reports wait for the next one.
 - **Batches that are cut short.** An urgent arrival cancels a batch of over 2.5 ms, even if that is long only to make up for a slow thread. It was seen once, with handlers of 60 µs.
+
+Large turns and batches that are cut short have [since been worked on](../../keeping-the-plan.md#full-threads). That halved the late reports, and left the misses of groups.
 
 Test, expected to fail: `testing/bugs/run.py limits-5`.

@@ -1,13 +1,16 @@
 //! What the rest of a leader means for its groups: the members' workers, and their actors' accepted messages.
 
-use super::{Joiner, Outlook, Participant, Present, Promise, Surroundings, calendar::BACKLOG};
+use super::{
+    Joiner, Outlook, Participant, Present, Promise, Surroundings,
+    calendar::{BACKLOG, CHEAP},
+};
 use crate::{
     Job, Part, ShardId, Span, UpperTime,
     group::{GroupId, GroupMembership, Layer},
     leader::{
         admission::claims::VERDICT_WAIT,
         execute::Executor,
-        schedule::{Item, LONG_TURN, Queue, Schedule, WAKE_UP},
+        schedule::{Item, LONG_TURN, Queue, Schedule, WAKE_UP, Work},
         sets::Sets,
         staged::Staging,
     },
@@ -217,6 +220,16 @@ impl Around<'_> {
     ) -> Option<UpperTime> {
         let (now, shares_worker) =
             (self.at.now.upper, |member| self.schedule.share_a_worker([member, number]));
+        // A timer that names no deadline cannot miss.
+        if item.is_long()
+            && matches!(item.work, Work::Timer { carried: None, .. })
+            && let Some(deadline) = participant.would_miss(item.slot, now, now + item.takes())
+        {
+            return Some(deadline);
+        }
+        if item.cost <= CHEAP {
+            return None;
+        }
         let over = participant
             .in_the_way(item.slot, item.cost, now)
             .or_else(|| item.is_long().then(|| participant.expected_until(shares_worker, now))?)

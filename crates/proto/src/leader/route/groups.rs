@@ -215,7 +215,7 @@ impl Router {
 
     /// Leaves an ordinary turn waiting if it would make a group late, and need not run yet.
     pub(super) fn yields_to_group(&mut self, cx: &mut Context, number: u64) -> bool {
-        let item = self.schedule.get(number).filter(|item| item.cost > CHEAP);
+        let item = self.schedule.get(number).filter(|item| item.cost > CHEAP || item.is_long());
         let Some((slot, until)) =
             item.and_then(|it| Some((it.slot, self.around(cx).yields_until(&self.participant, number, it)?)))
         else {

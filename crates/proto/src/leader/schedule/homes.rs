@@ -6,6 +6,7 @@
 //!
 //! While its home is busy with another actor's long turn, an actor's short turn may be a *guest* of another worker.
 //! A guest is due by the time that its home is free, and the home starts no long turn of that actor before then.
+//! All of an actor's guests are with one worker, since no plan could see that they wait for each other.
 //!
 //! A shard with one worker for short turns, and no long ones, only counts each actor's items.
 
@@ -32,6 +33,8 @@ pub(super) struct Home {
     pub items: u32,
     long_turns: u32,
     pub guests: u32,
+    /// The worker that has those, if it has any.
+    host: WorkerId,
 }
 
 pub(super) type Homes = FxHashMap<u32, Home>;
@@ -109,7 +112,17 @@ impl Schedule {
         }
         let Worker { busy_until, long_turn_of, .. } = self.workers[home.at()];
         let visits = may_visit && busy_until > now && long_turn_of.is_some_and(|other| other != slot);
-        visits.then_some((pool[0].0, Some(busy_until))).into_iter().chain([(home, None)]).collect()
+        visits
+            .then(|| (self.host_of(now, slot), Some(busy_until)))
+            .into_iter()
+            .chain([(home, None)])
+            .collect()
+    }
+
+    /// Where this actor's next guest goes.
+    fn host_of(&self, now: UpperTime, slot: u32) -> WorkerId {
+        let home = self.home_of(slot).filter(|home| home.guests > 0);
+        home.map_or_else(|| self.pool(now, false)[0].0, |home| home.host)
     }
 
     /// All or nothing. What is running, or due before the new home is free, stays where it is as a guest.
@@ -153,7 +166,7 @@ impl Schedule {
             self.shift(now, number, to);
         }
         let home = self.homes.get_mut(&slot).expect("it has one");
-        (home.worker, home.guests) = (to, guests.len() as u32);
+        (home.worker, home.guests, home.host) = (to, guests.len() as u32, from);
         for number in guests {
             self.items.get_mut(number).expect("it was listed").place.guest_until = Some(until);
             self.workers[to.at()].expect_guest(until);
@@ -177,11 +190,12 @@ impl Schedule {
     #[inline(never)]
     pub(super) fn enter_home(&mut self, number: u64) {
         let Some(item) = self.items.get(number) else { return };
-        let new = Home { worker: item.place.worker, items: 0, long_turns: 0, guests: 0 };
+        let new =
+            Home { worker: item.place.worker, items: 0, long_turns: 0, guests: 0, host: WorkerId::FIRST };
         let home = self.homes.entry(item.slot).or_insert(new);
         (home.items, home.long_turns) = (home.items + 1, home.long_turns + u32::from(item.is_long()));
         if let Some(until) = item.place.guest_until {
-            home.guests += 1;
+            (home.guests, home.host) = (home.guests + 1, item.place.worker);
             self.workers[home.worker.at()].expect_guest(until);
         }
     }
@@ -210,9 +224,11 @@ impl Schedule {
         };
         let Worker { busy_until, long_turn_of, is_for_long_turns, .. } = self.workers[home.at()];
         if is_for_long_turns && busy_until > now && long_turn_of.is_some_and(|other| other != slot) {
-            self.shift(now, number, self.pool(now, false)[0].0);
+            let host = self.host_of(now, slot);
+            self.shift(now, number, host);
             self.items.get_mut(number).expect("it was just there").place.guest_until = Some(busy_until);
-            self.homes.get_mut(&slot).expect("every item has a home").guests += 1;
+            let own = self.homes.get_mut(&slot).expect("every item has a home");
+            (own.guests, own.host) = (own.guests + 1, host);
             self.workers[home.at()].expect_guest(busy_until);
         }
     }
@@ -259,6 +275,10 @@ impl Schedule {
         for (number, item) in self.items.iter().filter(|(_, item)| item.part == Part::Body) {
             let (home, is_guest) = (&homes[&item.slot], item.place.guest_until.is_some());
             assert_eq!(item.place.worker != home.worker, is_guest, "item {number} is away from its home");
+            assert!(
+                !is_guest || item.place.worker == home.host,
+                "item {number} is apart from its actor's guests"
+            );
             let [items, long_turns, guests] = counted.entry(item.slot).or_default();
             (*items, *long_turns, *guests) =
                 (*items + 1, *long_turns + u32::from(item.is_long()), *guests + u32::from(is_guest));

@@ -39,6 +39,8 @@ const WORKER: u32 = u32::MAX;
 const DEAR: Span = Span(CHEAP.0 * 2);
 /// A window of fewer ticks has no room beside a slow hold.
 const NARROW_TICKS: i64 = 10;
+/// A group that has lost its booking needs about this long to get another and to run.
+const REBOOKED_IN: Span = Span::millis(20);
 const HURRIED_FOR: Span = Span::secs(10);
 
 /// A message that belongs to a group.
@@ -471,6 +473,23 @@ impl Participant {
         let is_met =
             |(group, _): &(GroupId, _)| self.parts[group].members.iter().any(|it| is_meant(it.number));
         booked.filter(is_met).map(|(_, over)| over).filter(|&over| now < over).min()
+    }
+
+    /// The first deadline of the accepted groups that would miss if this actor were kept from them until `ends`.
+    ///
+    /// A new group is accepted only if it can bear its actors' long timers once. So those that cannot have been delayed
+    /// already, or were there before the timer, and they do not keep coming.
+    pub(crate) fn would_miss(&self, actor: u32, now: UpperTime, ends: UpperTime) -> Option<UpperTime> {
+        let cannot_bear = |part: &&Part| {
+            let GroupClaim { start, length, spare, .. } = part.claim;
+            let needs = match part.booking {
+                Some(_) if now <= start + spare => length,
+                _ => (length + spare * 2).max(REBOOKED_IN),
+            };
+            part.was_booked && now < part.expires && part.expires < ends + needs && !part.has_voted()
+        };
+        let parts = self.calendars.get(&actor)?.members().map(|(group, _)| &self.parts[&group]);
+        parts.filter(cannot_bear).map(|part| part.expires).min()
     }
 
     /// If one of these members may be told to go at any moment, or has been and has not run, when to look again.
