@@ -232,6 +232,21 @@ fn a_replay_closes_the_trip_of_its_own_stop_whenever_that_came() {
 }
 
 #[test]
+fn a_replays_command_may_be_late_only_behind_its_own_stops_open_trip() {
+    // The command is due at 75 ms.
+    for (trip, tripped_at, lost) in [(NAME, 1, 0), (NAME, 74, 0), (NAME, 78, 1), (NAME + 1, 1, 1)] {
+        let mut scene = replayed(|_, _, _| {});
+        let is_trip = |draft: &Draft| matches!(draft.event, Event::Signal { signal: Signal::Trip(_), .. });
+        scene.drill.remove(is_trip);
+        scene.hand(tripped_at, Signal::Trip(trip));
+        let (replay, resume) = (scene.withhold(scene.stop.replay()), scene.withhold(scene.stop.resume()));
+        scene.hand(79, Signal::GoSafe(Some(replay)));
+        scene.hand(80, Signal::GoSafe(Some(resume)));
+        scene.finds(&[(LostBrake, 1)][..lost]);
+    }
+}
+
+#[test]
 fn a_replay_has_the_sender_and_the_fields_of_its_stop() {
     replayed(|_, _, sender| *sender = 1).finds(&[(FalseOutcome, 1)]);
     assert_found(&replayed(|_, stamp, _| *stamp += 1).drill.verdict(), &[(LostState, 1)]);
