@@ -7,12 +7,15 @@
 //! Only a queue of this node's own counts: the time from its socket to admission, and only for as long as every step
 //! has left arrivals waiting. A slow network, a late wake-up or a stall therefore limits nobody.
 //!
+//! Credit costs a packet every second tick for each stream. A *thin* stream sends fewer messages than that, and so gets
+//! none. Otherwise the credit for hundreds of them would by itself keep the node short of time, and so never end.
+//!
 //! # Why it is safe
 //!
 //! Credit only chooses what a sender refuses before it has left. It is never granted to a safety stream, it is not
 //! logged, and it lapses at the sender unless it is renewed.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use crate::{
     Instant, Priority, Span,
@@ -64,6 +67,8 @@ const UNUSED_MESSAGES: f64 = 32.0;
 const UNUSED_MAX_IN_QUEUE: f64 = 1.25;
 /// Credit that has not changed is repeated after this many ticks, since its sender may be waiting for a lost copy.
 const REPEAT_TICKS: i64 = 2;
+/// A stream is thin until it has sent this many messages more than it would have had packets of credit.
+const THIN_MESSAGES_MAX: i64 = 3;
 /// A smaller window moves on only once a tick. Its senders may be many, and each packet costs as much as many messages.
 const OFTEN_ABOVE: f64 = 128.0;
 /// A stream is free again once its messages have not queued for this long, and the node has time to spare. Until then
@@ -109,6 +114,16 @@ struct Account {
     told: (u64, Instant),
     /// When a window of under one message last got one.
     turn_at: Instant,
+    volume: Volume,
+}
+
+/// How much a stream has lately sent.
+#[derive(Clone, Copy, Debug)]
+struct Volume {
+    /// Of the messages that have been seen.
+    end: Option<u64>,
+    /// Until then those messages outnumber the packets of credit that it could have been sent.
+    covered_until: Instant,
 }
 
 impl Default for Credits {
@@ -178,6 +193,9 @@ impl Credits {
         {
             self.note(net, stream, 0, Wait { arrived: net.now() - unread, unread, deadline });
         }
+        if let Some(account) = self.accounts.get_mut(&stream) {
+            account.volume.observe(net.now(), net.step.tick, submit.range());
+        }
     }
 
     /// Whether this stream's sender has been told to hold back.
@@ -240,15 +258,21 @@ impl Credits {
                 Party::Client(_) => tick / 4,
             };
             let lag = net.round_trip(stream.party) + waits_for;
-            let was_limited = account.window.is_some();
-            if is_barred(&stream) {
+            let (was_limited, next) = (account.window.is_some(), next(stream));
+            account.volume.observe(now, tick, next..next);
+            if !was_limited && account.volume.is_thin(now, tick) {
+                let is_watched = account.adjust(now, tick, lag, Tuning::of(stream.party));
+                account.window = None;
+                return is_watched;
+            } else if is_barred(&stream) {
                 *account = Account {
                     window: Some(0.0),
                     told: account.told,
+                    volume: account.volume,
                     ..Account::new(now, Span::ZERO, account.target)
                 };
             } else if !(account.adjust(now, tick, lag, Tuning::of(stream.party))
-                || was_limited && net.load.is_short())
+                || net.load.is_short() && account.holds_back(now))
             {
                 if was_limited {
                     intake.grant(net, stream, Credit::UNLIMITED);
@@ -258,7 +282,7 @@ impl Credits {
                 self.pressed_at[stream.track.priority() as usize] = now;
                 net.shedder.note_refusal(now, stream.track.priority());
             }
-            if let Some(credit) = account.credit(now, tick, next(stream)) {
+            if let Some(credit) = account.credit(now, tick, next) {
                 intake.grant(net, stream, Credit { spares_modest, ..credit });
             }
             true
@@ -291,7 +315,13 @@ impl Account {
             pressed_at: now,
             told: (0, Instant::LONG_AGO),
             turn_at: now,
+            volume: Volume { end: None, covered_until: now },
         }
+    }
+
+    /// Whether its window may be all that keeps the stream from flooding. One that is not used soon grows.
+    fn holds_back(&self, now: Instant) -> bool {
+        self.window.is_some_and(|window| window < FIRST_WINDOW_MIN || now < self.volume.covered_until)
     }
 
     fn is_pressed(&self) -> bool {
@@ -357,6 +387,72 @@ impl Account {
     }
 }
 
+impl Volume {
+    fn observe(&mut self, now: Instant, tick: Span, seen: Range<u64>) {
+        let end = self.end.unwrap_or(seen.start);
+        let count = u16::try_from(seen.end.saturating_sub(end)).unwrap_or(u16::MAX);
+        let (each, from) = (tick * REPEAT_TICKS, self.covered_until.max(now));
+        self.end = Some(end.max(seen.end));
+        self.covered_until = (from + each * i64::from(count)).min(now + CALM_FOR + each * THIN_MESSAGES_MAX);
+    }
+
+    fn is_thin(&self, now: Instant, tick: Span) -> bool {
+        self.covered_until - now <= tick * REPEAT_TICKS * THIN_MESSAGES_MAX
+    }
+}
+
 fn ratio(of: Span, to: Span) -> f64 {
     of.0 as f64 / to.0.max(1) as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Cluster, NodeId, Peer, ShardId, net::frame::Stamp, stream::Track};
+
+    fn stream(shard: u32) -> StreamKey {
+        let priority = if shard.is_multiple_of(2) { Priority::Control } else { Priority::Bulk };
+        StreamKey { party: Party::Shard(ShardId(shard)), track: Track::of(priority, Span::millis(100)) }
+    }
+
+    /// Gives the streams that are limited in each of 300 ticks, on a node that is always short of time and far behind.
+    /// `sends` gives a stream's messages in a tick.
+    fn limited(streams: u32, sends: impl Fn(u32, i64) -> u64) -> Vec<Vec<u32>> {
+        let mut net = Net::new(Instant(0), Peer::Node(NodeId(0)), Arc::new(Cluster::default()));
+        let (tick, mut next) = (net.step.tick, vec![0; streams as usize]);
+        let timeline = Stamp { at: Instant(0), moment: Default::default() }.timeline(0);
+        let intake = Intake::new(Party::Shard(ShardId(0)), None, timeline);
+        let mut credits = Credits { behind: Span::secs(1), bytes: FLOOD_BYTES_MIN, ..Credits::default() };
+        let step = |number| {
+            net.load.observe_turns(100);
+            net.load.observe_rest(Span::ZERO, tick, 100);
+            net.begin_step(Instant(0) + tick * number);
+            let (unread, deadline) = (Span::millis(200), Span::millis(100));
+            for shard in (0..streams).filter(|&shard| sends(shard, number) > 0) {
+                let wait = Wait { arrived: net.now() - unread, unread, deadline };
+                credits.note(&net, stream(shard), sends(shard, number), wait);
+                next[shard as usize] += sends(shard, number);
+            }
+            let next_of = |it| next[(0..streams).position(|shard| stream(shard) == it).unwrap()];
+            credits.review(&mut net, &intake, false, next_of);
+            Vec::from_iter((0..streams).filter(|&shard| credits.limits(stream(shard))))
+        };
+        let limited = (0..300).map(step).collect();
+        assert!(net.load.is_short());
+        limited
+    }
+
+    #[test]
+    fn thin_streams_beside_a_flood_get_no_credit() {
+        let sends = |shard, tick| if shard < 2 { 50 } else { u64::from((i64::from(shard) + tick) % 20 == 0) };
+        assert!(limited(100, sends)[10..].iter().all(|limited| limited == &[0, 1]));
+    }
+
+    #[test]
+    fn credit_ends_with_the_flood_even_if_the_node_stays_short_of_time() {
+        let limited = limited(100, |_, tick| if tick < 100 { 50 } else { 0 });
+        assert_eq!((limited[99].len(), limited[299].len()), (100, 0));
+    }
 }
