@@ -111,7 +111,7 @@ impl Follower {
             && let Some(version) = download::finish(&mut self.agreed, now, &mut mail)
         {
             let growth = version.head().growth();
-            let has_lost = |own: &Arc<Head>| own.growth().has_grown() && !version.head().has_actors_of(own);
+            let has_lost = |own: &Arc<Head>| version.head().has_lost_growth_of(own);
             if self.heads.agreed.as_ref().is_some_and(has_lost) && !self.is_reread_grown {
                 // A node that takes the client again has its actors, and that node's version is then fetched.
                 (self.has_met_loss, self.is_in_doubt) = (true, true);

@@ -69,6 +69,13 @@ impl Head {
         self.parts[0] == earlier.parts[0] || self.grown.lineage.iter().any(|it| it.actors == earlier.parts[0])
     }
 
+    /// Whether it lacks a change of actors that led to `earlier`. After a move back, the actors alone do not show that.
+    pub(crate) fn has_lost_growth_of(&self, earlier: &Self) -> bool {
+        let has_parted =
+            self.full_stop == earlier.full_stop && !self.grown.lineage.starts_with(&earlier.grown.lineage);
+        earlier.growth().has_grown() && (has_parted || !self.has_actors_of(earlier))
+    }
+
     /// Those that no running process can change, and the name.
     pub fn has_fixed_settings_of(&self, other: &Self) -> bool {
         self.name == other.name && self.settings.with_live(&other.settings) == other.settings

@@ -17,16 +17,24 @@ pub struct Lineage {
     pub rank: (u64, u32),
 }
 
-/// The cluster that a client has grown to.
+/// The way by which a client has grown to its cluster. The cluster alone would not do: a move back gives an earlier one.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Latest {
-    cluster: Digest,
+    way: Digest,
     rank: (u64, u32),
 }
 
 impl Lineage {
     pub(crate) fn latest(&self) -> Option<Latest> {
-        Some(Latest { cluster: *self.clusters.last()?, rank: self.rank })
+        Some(Latest { way: self.ways().last()?, rank: self.rank })
+    }
+
+    /// The way to each of its clusters. That to the first is the cluster itself, as for a client that has read it anew.
+    fn ways(&self) -> impl Iterator<Item = Digest> {
+        self.clusters.iter().scan(None, |way, &cluster| {
+            *way = Some(way.map_or(cluster, |way: Digest| Digest::of(&(way, cluster))));
+            *way
+        })
     }
 
     /// `first` is the cluster that this process started with.
@@ -36,6 +44,6 @@ impl Lineage {
 
     /// Whether this node lacks a client's additions, and not because it is behind.
     pub(crate) fn has_lost(&self, first: Digest, theirs: Latest) -> bool {
-        !self.has(first, theirs.cluster) && theirs.rank <= self.rank
+        theirs.rank <= self.rank && !self.has(first, theirs.way) && self.ways().all(|way| way != theirs.way)
     }
 }

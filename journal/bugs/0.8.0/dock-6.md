@@ -8,6 +8,6 @@ Cause: `plan_full_stop` made none of the checks of a plain `apply`. Those take t
 
 Fix: `Cluster::movers_from` gives them for both. A full stop refuses until they are parked, and pins them before its vote.
 
-Cost: such a full stop needs a leader in the movers' shards. So a second one cannot move a machine before the restart.
+Cost: such a full stop needs a leader in the movers' shards. So before the restart, a second one can touch only the first one's movers ([bollard-2](bollard-2.md)).
 
 Test: `a_full_stop_moves_and_retires_only_parked_machines` in `crates/tidegate/tests/commands`. The cases `added` and `replaced` of `edited-in-the-upgrade.py` now park their movers, so they no longer show that the set's stop alone holds those.

@@ -167,6 +167,17 @@ fn a_client_that_has_grown_is_taken_by_a_node_that_is_behind_and_not_by_one_that
 }
 
 #[test]
+fn a_client_that_has_followed_a_move_back_is_refused_by_a_node_that_has_lost_it() {
+    let [home, away] = [network().cluster, Digest::of("away")];
+    for (of_node, is_taken) in [(&[home, away][..], false), (&[home, away, home, away], true)] {
+        let mut net = Net::new();
+        net.links[CLIENT].set_lineage(Lineage { clusters: vec![home, away, home], rank: (0, 5) });
+        net.links[B].set_lineage(Lineage { clusters: of_node.into(), rank: (0, 100_004) });
+        assert_eq!(net.opens(CLIENT, B), is_taken, "{of_node:?}");
+    }
+}
+
+#[test]
 fn a_client_that_insists_on_its_addition_keeps_no_session_with_a_node_that_lacks_it() {
     let mut net = Net::new();
     let clusters = vec![network().cluster, Digest::of("added")];

@@ -212,7 +212,15 @@ pub(crate) fn a_full_stop_moves_and_retires_only_parked_machines(site: &Site) {
         site.fails(line, "run `tidegate park crane/0 crane/2`");
     }
     site.run("park crane/0 crane/2").unwrap();
-    write(site, "cluster.toml", read(site, "new.toml"));
+    site.run("apply new.toml --full-stop").unwrap();
+    // Until the restart no shard serves, so a correction can touch only those that are pinned.
+    write(site, "further.toml", read(site, "new.toml") + "\n[[set]]\nname = 'yard'\nwithout = ['crane/1']\n");
+    site.fails("apply further.toml --full-stop", "none can keep crane/1 parked");
+    write(
+        site,
+        "cluster.toml",
+        read(site, "new.toml").replace("[[set]]\nname = 'yard'\nmembers = ['crane/2']\n", ""),
+    );
     stop_with_change(site, nodes);
     let _nodes = site.nodes();
     eventually(|| site.run("history").is_ok_and(|it| it.contains("pin crane/2")));

@@ -4,6 +4,7 @@ machine which is added later, and `status` must name it.
 
   --restore    all hosts are lost instead, and a backup from before the addition is restored.
   --move       the lost change took a machine out of the set.
+  --back       the lost change put it back, so that the button has the cluster's first actors again.
   --cut        the button is cut off from the loss until it is pressed.
   --again      the same machine is added again first, so the button must be taken back and follow the next addition.
   --full-stop  no loss: a full stop undoes a move, and nobody restarts the button.
@@ -52,11 +53,19 @@ def test():
         c.release()
         must(c, "unpark", "rig/2")
     else:
+        if "--back" in sys.argv:
+            move(c)
+            sleep(3)
+            home, old = old, c.read("cluster.toml")
         must(c, "backup", "b") if "--restore" in sys.argv else c.term(0)
         # These use up numbers, which a restore then uses again.
         for name in "abc":
             apply(c, rules=TRIP + rule(name, "enter"))
-        CONTROL or (move(c) if "--move" in sys.argv else apply(c, addition))
+        if "--back" in sys.argv:
+            c.write("cluster.toml", home)
+            must(c, "apply")
+        elif not CONTROL:
+            move(c) if "--move" in sys.argv else apply(c, addition)
         sleep(3)
         "--cut" in sys.argv and c.cut_client(button)
         lose(c, old)

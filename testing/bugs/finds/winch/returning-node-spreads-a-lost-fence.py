@@ -26,7 +26,7 @@ def test():
     wait_for("go-on-without", lambda: c.run("go-on-without", "n1", "n2", "--accept-loss").returncode == 0, 30)
     c.release()
     c.healthy()
-    gateway = Gateway(c, "motor/0")
+    _gateway = Gateway(c, "motor/0")
     take_back(c, 1)
     stop = lambda: (
         show(c, "send", "quay", "stop", "--broadcast", "--priority", "safety", "--within", "1s").returncode

@@ -1,10 +1,10 @@
 //! The two ways in which `apply` changes a cluster that cannot go on as it is: `--full-stop` and `--accept-loss`.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc, time::Instant};
 
 use miette::{bail, ensure};
-use tidegate_node::layout::{Version, can_agree};
-use tidegate_proto::{ActorId, NodeId, Pool, ShardId, ShardSpec};
+use tidegate_node::layout::{Extent, Lookup, Version, Wanted, can_agree, in_brief};
+use tidegate_proto::{ActorId, Address, Cluster, NodeId, Pool, ShardId, ShardSpec};
 
 use super::{adding, apply::Stances, operator::Operator};
 use crate::Error;
@@ -68,7 +68,20 @@ pub(super) fn check_no_machine_is_added(parent: &Version, next: &Version) -> mie
     Ok(())
 }
 
-/// Gives the next version, and the parked actors that it moves or retires.
+/// The cluster that every node still runs, if none has been restarted since a full stop. That one's movers are pinned.
+fn awaiting_restart(operator: &Operator, parent: &Version, stances: &Stances) -> Option<Arc<Cluster>> {
+    let running = stances.values().next()?.running;
+    let is_held = stances.values().all(|it| it.running == running && !it.runs_agreed());
+    if !parent.is_full_stop() || !is_held {
+        return None;
+    }
+    let mut lookup = Lookup::new(stances.keys().copied().collect(), Wanted::Serving, Extent::Actors, None);
+    let began = Instant::now();
+    operator.client.run_errand(&mut lookup, |it| it.found().is_some() || began.elapsed() > operator.patience);
+    lookup.found().filter(|(version, _)| version.id().digest == running)?.0.cluster()
+}
+
+/// Gives the next version, and the parked actors that must be pinned for it.
 pub(super) fn plan_full_stop(
     operator: &Operator,
     parent: &Version,
@@ -88,7 +101,22 @@ pub(super) fn plan_full_stop(
     if !parent.is_full_stop() {
         adding::await_added_machines(operator, &old)?;
     }
-    let movers = new.movers_from(&old);
+    let movers = match awaiting_restart(operator, parent, stances) {
+        Some(served) => {
+            let pinned = old.movers_from(&served);
+            let further = new.movers_from(&served);
+            let label = |&it| operator.layout.directory().label(Address::Actor(it));
+            let further = Vec::from_iter(further.difference(&pinned).map(label));
+            ensure!(
+                further.is_empty(),
+                help = "undo what is wrong with another `--full-stop`, restart the nodes, and then make this change",
+                "nothing was changed, since no shard serves until the restart, so none can keep {} parked",
+                in_brief(&further)
+            );
+            BTreeSet::new()
+        }
+        None => new.movers_from(&old),
+    };
     adding::require_parked(operator, &movers)?;
     say!("Every node then serves nothing until it is restarted.");
     Ok((next, movers))
