@@ -8,6 +8,6 @@ The [oracle of stops](../../oracle-of-stops.md) found it, with seed 13457 of `RU
 
 **Fix.** A shard's word that it has logged the stop counts like a success.
 
-**Left.** By reading, an actor's late broadcast has the same gap.
+**Left.** A stop whose sender is an actor, or has ended: [bollard-7](bollard-7.md).
 
 **Test.** `oracle::a_late_stop_reaches_a_member_that_its_sender_did_not_know`.

@@ -45,7 +45,7 @@ const LEFT_TO_LEADER: Span = Span::secs(1);
 /// A logged stop does no harm on the disk, so a backlog that only shrinks is written anew this seldom.
 const REWRITE_AFTER: Span = Span::millis(500);
 const FRAMES_AT_ONCE_MAX: usize = 4;
-/// The stops of one sort may differ in their fields or senders so many times. The oldest then stands as nobody's.
+/// The stops of one sort may differ in their fields or senders so many times. Beyond so many different fields, the oldest stands as nobody's.
 const VARIANTS_MAX: usize = 64;
 /// Stops beyond so many bytes go to the disk as nobody's, without their fields.
 const WRITTEN_BYTES_MAX: usize = 256 << 10;
@@ -241,19 +241,33 @@ impl Untold {
     }
 
     fn file(&mut self, net: &Net, came: Instant, owed: OwedStop) {
-        let key = key_of(&owed);
+        self.file_under(net, key_of(&owed), came, owed);
+    }
+
+    /// If a sort has too many, one goes: first the oldest that has a later one with the same fields.
+    fn make_room(&mut self, net: &Net, sort: &Sort) {
+        let variants =
+            || self.stops.range((sort.clone(), Default::default())..).take_while(|it| it.0.0 == *sort);
+        if variants().nth(VARIANTS_MAX).is_none() {
+            return;
+        }
+        let all = Vec::from_iter(variants().map(|(key, it)| (it.owed.stop.given.lower, key)));
+        let alike = all.chunk_by(|a, b| a.1.1.0 == b.1.1.0).filter(|it| it.len() > 1);
+        let spare = alike.filter_map(|it| Some((it.iter().min()?, it.iter().max()))).min();
+        let Some((oldest, heir)) = spare.or_else(|| Some((all.iter().min()?, None))) else { return };
+        let (oldest, heir) = (oldest.1.clone(), heir.map(|it| it.1.clone()));
+        let Some(Witnessed { owed, came, .. }) = self.stops.remove(&oldest) else { return };
+        match heir {
+            Some(heir) => self.file_under(net, heir, came, owed),
+            None => self.file(net, came, owed.as_nobodys()),
+        }
+    }
+
+    fn file_under(&mut self, net: &Net, key: Key, came: Instant, owed: OwedStop) {
         let Some(known) = self.stops.get_mut(&key) else {
             let sort = key.0.clone();
             self.stops.insert(key, Witnessed { owed, came, told_at: Instant::LONG_AGO, is_on_disk: false });
-            let variants =
-                || self.stops.range((sort.clone(), Default::default())..).take_while(|it| it.0.0 == sort);
-            let oldest = || variants().min_by_key(|(_, it)| it.owed.stop.given.lower).map(|it| it.0.clone());
-            if let Some(key) = variants().nth(VARIANTS_MAX).and_then(|_| oldest())
-                && let Some(oldest) = self.stops.remove(&key)
-            {
-                self.file(net, oldest.came, oldest.owed.as_nobodys());
-            }
-            return;
+            return self.make_room(net, &sort);
         };
         let (old, is_for_actor) = (&mut known.owed, owed.is_for_actor);
         let is_later = match (old.id.stream, old.epoch) == (owed.id.stream, owed.epoch) {

@@ -59,7 +59,7 @@ pub(crate) enum StreamChange {
     /// What a party's sender has sent an actor before its late stop may no longer start.
     LateFence {
         between: (Party, u32, u32),
-        given: Option<crate::Moment>,
+        stop: Option<(crate::Moment, MessageId)>,
     },
 }
 
@@ -122,9 +122,9 @@ impl State {
             StreamChange::Late { id, ref send } => {
                 self.added.late_sends.set(index, id, send.as_deref().cloned())
             }
-            StreamChange::LateFence { between, given } => {
-                self.added.late_fences.set(index, between, given);
-                if given.is_some() {
+            StreamChange::LateFence { between, stop } => {
+                self.added.late_fences.set(index, between, stop);
+                if stop.is_some() {
                     events.emit(|| Event::Fenced { slot: between.2 })
                 }
             }

@@ -179,6 +179,30 @@ fn a_gateway_that_owes_a_default_stop_is_not_barred_when_its_trip_is_edited() {
 }
 
 #[test]
+fn a_witnessed_stop_holds_its_machine_if_an_edit_has_removed_its_trip_and_its_gateway_is_new() {
+    at_quay(1, true, |quay| {
+        (0..2).for_each(|number| quay.lab.terminate(NodeId(number)));
+        quay.lab.run_for(Span::secs(2));
+        quay.press(STOP);
+        quay.lab.run_for(ms(300));
+        (0..NODES).for_each(|number| quay.lab.kill(node(number)));
+        let gateway = quay.gateway_peer();
+        quay.lab.kill(gateway);
+        quay.lab.set_rules(Rules::default());
+        (0..NODES).for_each(|number| quay.lab.restart(NodeId(number)));
+        quay.lab.run_for(Span::secs(5));
+        quay.gateway = quay.lab.attach_gateway();
+        quay.lab.run_for(Span::secs(2));
+        assert!(!quay.drives());
+        let operator = quay.lab.add_client(Grant::everything());
+        quay.lab.run_for(Span::secs(1));
+        quay.lab.release(operator, MACHINE.shard, "machines");
+        quay.lab.run_for(Span::secs(1));
+        assert!(quay.drives());
+    });
+}
+
+#[test]
 fn the_gateway_of_an_actor_that_has_retired_does_not_ask_for_default_stops_for_ever() {
     at_quay(1, true, |quay| {
         let (last, stop) = (quay.lab.note(MACHINE), quay.lab.stop(MACHINE));

@@ -21,6 +21,7 @@ struct Rig {
 #[derive(Default, Serialize, Deserialize)]
 struct Latch {
     is_stopped: bool,
+    is_lowered: bool,
     /// The field of each stop.
     stops: Vec<String>,
 }
@@ -40,6 +41,8 @@ enum Do {
 #[derive(Serialize, Deserialize)]
 struct Drive;
 #[derive(Serialize, Deserialize)]
+struct Lower;
+#[derive(Serialize, Deserialize)]
 struct Stop {
     by: String,
 }
@@ -47,7 +50,7 @@ struct Stop {
 struct Resume {
     by: String,
 }
-messages!(Do = "do", Drive = "drive", Stop = "stop", Resume = "resume");
+messages!(Do = "do", Drive = "drive", Lower = "lower", Stop = "stop", Resume = "resume");
 
 impl Actor for Rig {
     const NAME: &str = "rig";
@@ -102,6 +105,14 @@ impl HandleSafety<Stop> for Rig {
     fn handle(latch: &mut Latch, Stop { by }: Stop, _: &mut SafetyContext) -> Handled {
         latch.is_stopped = true;
         latch.stops.push(by);
+        Ok(())
+    }
+}
+
+impl HandleSafety<Lower> for Rig {
+    const BUDGET: Duration = micros(30);
+    fn handle(latch: &mut Latch, _: Lower, _: &mut SafetyContext) -> Handled {
+        latch.is_lowered = true;
         Ok(())
     }
 }
@@ -175,7 +186,8 @@ impl Port {
                     {{ name = 'quay', members = ['rig/3', 'rig/4'] }}, {{ name = 'berth', members = ['rig/3', 'rig/4'] }}]"
         );
         let rig = ActorDef::<Rig>::default().spawnable().handles::<Do>().handles::<Drive>();
-        let app = App::new().actor(rig.handles_safety::<Stop>().handles_safety::<Resume>());
+        let app = App::new()
+            .actor(rig.handles_safety::<Stop>().handles_safety::<Resume>().handles_safety::<Lower>());
         let layout = ClusterFile::parse("cluster.toml", &file).unwrap().layout;
         let directory = layout.directory().clone();
         let mut sim = Simulation::of(&Deployment::new(layout, &app, rules).unwrap(), 0);
@@ -879,4 +891,43 @@ fn a_job_that_a_late_stop_has_superseded_holds_up_no_later_one() {
     port.send(0, "rig/3", &Drive, Terms::control(millis(300)));
     port.sim.run_for(millis(400));
     assert_eq!(port.sim.commands("motor/3").len(), 1);
+}
+
+#[test]
+fn one_stop_from_many_senders_pushes_no_other_out_of_a_witness() {
+    let mut port = Port::in_zones(1, &plain());
+    let (directory, rig, button) = (port.directory.clone(), port.rig(3), port.buttons[0]);
+    port.sim.session(|it| it.detach(directory.endpoint("motor/3").unwrap()));
+    port.sim.run_for(millis(100));
+    let cuts = [port.reach_only(&[5]), port.isolate(5)];
+    for sender in 0..100 {
+        let stop = stop(if sender == 0 { "a" } else { "b" });
+        port.sim.world().with_client(button, |client, now| {
+            Session::new(client, &directory, now).sender(sender).send(rig, &stop, urgent()).unwrap()
+        });
+        port.sim.run_for(millis(10));
+    }
+    port.end_button();
+    cuts.into_iter().for_each(|cut| port.sim.world().heal(cut));
+    port.sim.run_for(secs(3));
+    assert!(port.stops(3).contains(&"a".into()));
+}
+
+#[test]
+fn a_late_stop_supersedes_its_senders_earlier_safety_message_and_no_later_one() {
+    for is_earlier in [true, false] {
+        let mut port = Port::new(&plain());
+        let cuts = [port.reach_only(&[5]), port.isolate(5)];
+        for is_stop in [!is_earlier, is_earlier] {
+            match is_stop {
+                true => port.stop(0, "rig/3", urgent()),
+                false => port.send(0, "rig/3", &Lower, Terms::safety(secs(8))),
+            }
+        }
+        port.sim.run_for(secs(1));
+        assert_eq!(port.stops(3), ["0"]);
+        cuts.into_iter().for_each(|cut| port.sim.world().heal(cut));
+        port.sim.run_for(secs(3));
+        assert_eq!(port.sim.latch(port.rig(3)).is_lowered, !is_earlier);
+    }
 }

@@ -57,7 +57,7 @@ impl Superseded {
         self.actors.retain(|&slot, last| {
             for key @ (.., number) in schedule.of_actor(slot, *last).take(left) {
                 (*last, left) = (Some(key), left - 1);
-                if let Some(item) = schedule.get(number).filter(|it| it.part == Part::Body && it.is_waiting())
+                if let Some(item) = schedule.get(number).filter(|it| it.is_waiting())
                     && !item.is_placeholder()
                     && item.message().is_some_and(|(id, it)| is_superseded(cx.view(), id, &it.message))
                 {
@@ -167,9 +167,9 @@ pub(in crate::leader) fn fence_earlier(cx: &mut Context<'_>, party: Party, betwe
 pub(in crate::leader) fn fence_before_late(cx: &mut Context<'_>, owed: &OwedStop) {
     let (party, stop) = (owed.id.stream.party, &owed.stop);
     let between = (party, owed.sender, owed.slot);
-    if cx.state().added.late_fences.get(&between).is_none_or(|it| it.lower < stop.given.lower) {
+    if cx.state().added.late_fences.get(&between).is_none_or(|(it, _)| it.lower < stop.given.lower) {
         let latest = Moment { upper: cx.now.upper - cx.now.since(stop.given).least, ..stop.given };
-        cx.log.record(Op::Stream(StreamChange::LateFence { between, given: Some(latest) }));
+        cx.log.record(Op::Stream(StreamChange::LateFence { between, stop: Some((latest, owed.id)) }));
     }
     // A late stop does not say whether its client has sent ids, so it counts as if that had.
     if let (Party::Client(client), Some(key)) = (party, stop.from.key_name())
@@ -186,8 +186,10 @@ pub(in crate::leader) fn fence_before_late(cx: &mut Context<'_>, owed: &OwedStop
 #[inline]
 fn late_fence(state: &State, id: MessageId, message: &Message) -> Option<Moment> {
     let fences = &state.added.late_fences;
-    (!fences.is_empty() && !id.stream.track.is_safety())
-        .then(|| fences.get(&(id.stream.party, message.sender, message.target)).copied())?
+    let between = (id.stream.party, message.sender, message.target);
+    let &(given, stop) = (!fences.is_empty()).then(|| fences.get(&between))??;
+    // In the stop's own stream the numbers leave no doubt.
+    (id.stream != stop.stream || id.seq < stop.seq).then_some(given)
 }
 
 /// Whether a message that has only now arrived may have been sent before a late stop. The clocks' doubt grows with the
@@ -200,7 +202,7 @@ pub(super) fn arrives_behind_late_stop(view: View, id: MessageId, message: &Mess
 /// The changes that drop the fences of late stops which no message can be behind, or else the oldest of too many.
 pub(in crate::leader) fn passed_late_fences(view: View) -> Vec<Op> {
     let fences = &view.state.added.late_fences;
-    let mut all = Vec::from_iter(fences.iter().map(|(&between, given)| (given.lower, between)));
+    let mut all = Vec::from_iter(fences.iter().map(|(&between, (given, _))| (given.lower, between)));
     all.sort_unstable();
     let excess = all.len().saturating_sub(LATE_FENCES_MAX);
     let passed = all.into_iter().enumerate().filter(|&(place, (given, (party, _, slot)))| {
@@ -208,7 +210,7 @@ pub(in crate::leader) fn passed_late_fences(view: View) -> Vec<Op> {
             || !view.state.actors.contains_key(&slot) && !view.state.is_unborn(slot)
             || place < excess && ordinary_streams(view.state, party).next().is_none()
     });
-    passed.map(|(_, (_, between))| Op::Stream(StreamChange::LateFence { between, given: None })).collect()
+    passed.map(|(_, (_, between))| Op::Stream(StreamChange::LateFence { between, stop: None })).collect()
 }
 
 /// Those on which [`fence_earlier`] may need a fence.

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::leader::sets::{lists, spec};
 use crate::{
-    Address, Blob, COMMAND_LIFE_MAX, Kind, Lane, Moment, NodeId, SetId, Span,
+    Address, Blob, COMMAND_LIFE_MAX, FIRST_SPAWNED_SLOT, Kind, Lane, Moment, NodeId, SetId, Span,
     brake::Shift,
     group::GroupMessage,
     leader::{
@@ -88,14 +88,18 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
         };
     }
     news::hear_of_late_stop(cx, owed);
-    let Some((stop, default)) = for_actor(cx.view(), owed) else { return Taken::Void };
+    let found = for_actor(cx.view(), owed);
+    if found.is_none() && !has_lost_its_trip(cx.view(), owed) {
+        return Taken::Void;
+    }
     // A message that is still on its way would get a second turn. No gateway waits longer than this for its first.
-    let may_arrive = cx.now.upper < owed.expires && cx.now.since(stop.given).least < COMMAND_LIFE_MAX;
+    let may_arrive = cx.now.upper < owed.expires && cx.now.since(owed.stop.given).least < COMMAND_LIFE_MAX;
     if trace == Trace::Pending || trace == Trace::Nothing && may_arrive {
         return Taken::NotYet;
     }
     // Even if a resume has ended the stop, its sender's earlier moves must not follow it.
     fence_before_late(cx, owed);
+    let Some((stop, default)) = found else { return hold_for(cx, owed) };
     let (slot, since) = (owed.slot, table::wall_time(cx.view()));
     if cx.state().has_had_turn(slot, &stop, name, cx.now) {
         return Taken::Latched;
@@ -125,6 +129,27 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
         cx.log.seal_by(cx.host.net.step.at_once(Lane::Safety));
     }
     Taken::Owed
+}
+
+/// Whether it is for a listed actor from which an edit has since taken every trip, and so every default stop.
+fn has_lost_its_trip(view: View, owed @ &OwedStop { slot, ref stop, .. }: &OwedStop) -> bool {
+    owed.is_for_actor
+        && slot < FIRST_SPAWNED_SLOT
+        && view.state.actors.contains_key(&slot)
+        && view.host.rules.trips().of(view.actor(slot)).next().is_none()
+        && stop
+            .scope
+            .is_none_or(|set| lists::is_fixed(view, set) || last_given_to_member(view, owed, set).is_some())
+}
+
+/// Holds the machine in place of a turn, once for all copies of the stop.
+fn hold_for(cx: &mut Context, &OwedStop { id, epoch, slot, ref stop, .. }: &OwedStop) -> Taken {
+    if !cx.state().has_had_turn(slot, stop, (id, epoch), cx.now) {
+        super::hold(cx, slot);
+        let turn = StopTurn::new(Likeness::of_stop(slot, stop), Some((id, epoch)), cx.now);
+        cx.log.record(Op::Alarm(AlarmChange::StopRan(turn)));
+    }
+    Taken::Void
 }
 
 /// The stop as its actor is to have it, and the fields of its default stop. `None` if it is not for this actor.

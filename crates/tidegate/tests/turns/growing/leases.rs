@@ -328,3 +328,22 @@ fn a_gateway_that_leaves_with_a_trip_open_brakes_the_machines_other_endpoints() 
     port.run(millis(100));
     assert!(port.handed.take().brakes.contains(&"winch".into()));
 }
+
+#[test]
+#[should_panic(expected = "another button has moved the new member")]
+fn a_late_stop_that_only_a_witness_has_reaches_a_new_member() {
+    let mut port = Port::new(1, TRIPS, apart);
+    let [button, other] = [(); 2].map(|()| port.add_sender(button_key("west")));
+    port.run(secs(2));
+    let cut = port.isolate(vec![node(2), Peer::Client(button)], port.operator);
+    port.broadcast(button, "west", &Stop {}, millis(20));
+    port.run(millis(100));
+    port.world.kill(Peer::Client(button));
+    assert!(port.propose(&carts(1, "w", "'west'").replace("zone = 'w'", "node = 'n0'")) && port.join());
+    port.run(secs(15));
+    port.world.heal(cut);
+    port.run(secs(5));
+    assert!(port.resume(other, "west"));
+    assert!(!moves(&mut port, 0, "motor/0"));
+    assert!(!moves(&mut port, 4, "motor/4"), "another button has moved the new member");
+}
