@@ -37,7 +37,7 @@ It replaces the caps of alarms and deadlines, suspensions, retired actors' items
 | [Many bytes](bugs/0.8.0/limits-9.md) | A limit for one turn. | Every replica copies a record into its ring, at about 2.5 ms a megabyte on this host. A list would log each twice. |
 | [Many sets](bugs/0.8.0/limits-3.md) | Work by stretches of like actors, an index of facts by set, and a sliced survey. | Stretches alone took a new leader's step from over 100 ms to about 25. Skipping sets that have not changed would not help `apply`, which changes all. |
 | [An edit of the rules](bugs/0.6.0/known-40.md) | Only the keys of rules that the edit changes are looked at. | Stops write cells too, and cannot wait for a sliced revision. Converting a cell at its first touch was judged likelier to give a wrong answer than worth the time. |
-| [A burst of bulk](bugs/0.6.0/strain-9.md) | A stop no longer has other senders' plain messages logged ahead of it. | Two earlier tries admitted less after a stop, and missed the cause. |
+| [A burst of bulk](bugs/0.6.0/strain-9.md) | A stop no longer has other senders' plain messages logged ahead of it, and steps take fewer bytes for 6 ms after it. | Neither is enough alone: bulk that found no room among the plain messages had them logged all the same. |
 
 ## Wrong guesses
 

@@ -42,7 +42,7 @@ In a cluster of over 64 nodes, a full host is *saturated* once ticks are 4 ms la
 - the standby's timer is 100 ms for ordinary jobs, and a datagram on the safety socket wakes it instead;
 - the watchdog is off, and the I/O thread asks for slices of 3 ms.
 
-**The price:** on such a host a handler that hangs holds up its node for 100 ms unless a stop's datagram comes, and so [a safety timer too](bugs/saturated-1.md).
+**The price:** on such a host a handler that hangs holds up its node for 100 ms unless a stop's datagram comes, or [a safety timer is due](bugs/saturated-1.md).
 
 The further 200 ms before a takeover were built and taken out. The run before theirs had had only one takeover, so their gain was probably noise. A follower also counts only the time in which it has run, so on a simulated saturated host a dead leader was then not replaced within a second.
 

@@ -7,7 +7,8 @@
 //! thread, which no stop raises any more, would keep its actors or the log.
 //!
 //! On a saturated host most jobs wait for a core, and looks at them all would take much of its time. There the timer is
-//! slow for ordinary jobs, and a stop's datagram wakes the standby instead.
+//! slow for ordinary jobs, and a stop's datagram wakes the standby instead. It stays quick while the node may begin a
+//! stop itself.
 
 use std::{
     os::fd::OwnedFd,
@@ -32,7 +33,7 @@ use crate::{
 
 /// How often the standby looks, while it is armed.
 const PERIOD: Span = Span::millis(2);
-const SATURATED_PERIOD: Span = Span::millis(100);
+pub(crate) const SATURATED_PERIOD: Span = Span::millis(100);
 /// It takes over from a job that has run this long, if a stop is waiting.
 const PATIENCE: Span = Span::micros(1500);
 /// Taking over costs a new thread, so without a stop, having to queue for a core must not be enough. A job

@@ -1,23 +1,20 @@
 # strain-9: a burst of bulk deposes live leaders
 
-Status: partly fixed
+Status: fixed
 
-Found by an outside test under stress (a model), on real processes. Bursts of 30,000 tiny messages beside stops gave one or two takeovers a second, though no node waited long for a core. It is a cause of [drill-10](../drill-10.md).
+**Found by** an outside test under stress (a model), on real processes. Bursts of 30,000 tiny messages beside stops gave one or two takeovers a second, though no node waited long for a core. It is a cause of [drill-10](../drill-10.md).
 
-Cause: each step admits its slice of bulk first, and takes 1.3 to 2.3 ms. A stop waits for one such step at each of three stages, and the sum passes `takeover_delay`.
+**Causes.** A stop waited for a whole slice of reading and admission at each of three stages. And its own admission first had all plain messages logged, up to 128 KiB, which then left in its entry. A trace of the test showed that step take 14 ms, on a runtime that is 16 times slower.
 
-Two fixes were tried, and neither has been kept:
+| Change | Takeovers in the test |
+|---|---|
+| None | about 10 |
+| A step admits only 48 messages for 4 ms after a stop. Not kept. | 12 |
+| That, and each 128 bytes count as one more message. Not kept. | 8 |
+| A cycle that has read a stop leaves out the lanes on which it is behind, and [the changes for floods](../../floods.md) | 2 |
+| A stop passes the plain messages of other senders to other actors, under [one meter](../../long-steps.md) | 3 |
+| That, and for 6 ms after a stop a step takes 16 KiB of plain messages, and counts each 64 bytes as one more message | 0 |
 
-| change | takeovers in the test | on real processes |
-|---|---|---|
-| none | about 10 | 3 and 4, under 0.6.0 |
-| a step admits only 48 messages for 4 ms after a stop has come | 12 | 2 |
-| that, and each 128 bytes of payload count as one more message | 8 | 2 |
+**Cost.** A look at up to one batch of plain messages for each stop. One that shares their sender or their actor still has them logged first. A shard that has had a stop within 6 ms takes large messages in smaller batches. The first stop of a while still waits for one full step. The last two changes were not measured on real processes.
 
-The real runs had one core for each node, shared with the clients, so they show little.
-
-A cycle that has read a stop now leaves out the lanes on which it is behind, though never twice running. With that, and with [the changes for floods](../../floods.md), the test has 2 takeovers. They were not measured apart, nor on real processes. By reading, what is left is the first cycle of a burst, which is not yet behind, and the admission of what has been read already.
-
-Test, expected to fail: `open::steps::a_burst_of_bulk_deposes_no_live_leader` in `crates/sim/tests/contract`. Eight bursts give two takeovers. The simulator charges little for admission, so the test needs messages of 500 bytes and a runtime that is 16 times slower.
-
-One more run on three crowded cores had 3 takeovers, with over a second of waiting for a core on each node. So no further fix was tried there.
+**Test.** `largest::a_burst_of_bulk_deposes_no_live_leader` in `crates/sim/tests/contract`.

@@ -40,6 +40,8 @@ pub(super) struct Replay {
     is_heavy: bool,
     /// A step has had no room for all the entries up to this one.
     wanted: Option<u64>,
+    /// Since it was last tended.
+    has_had_slice: bool,
     /// An entry did not fit, so the state is of no use until the replica has been emptied.
     pub is_void: bool,
     unreported: Option<Unreadable>,
@@ -48,6 +50,10 @@ pub(super) struct Replay {
 impl Replay {
     pub(super) fn next_wake(&self) -> Instant {
         if self.wanted.is_some() { Instant::LONG_AGO } else { Instant::NEVER }
+    }
+
+    fn want(&mut self, index: u64) {
+        self.wanted = self.entries.front().filter(|it| it.position.index <= index).map(|_| index);
     }
 
     /// Whether what waits is this many batches, if it is as dense as the last.
@@ -73,10 +79,20 @@ impl Shard {
         } else if replay.wanted.is_some() {
             return;
         } else if replay.exceeds(1) {
-            self.apply_slice(self.replica.committed());
+            self.apply_soon(self.replica.committed());
         }
         if self.replay.wanted.is_none() && (self.replay.is_heavy || self.replay.exceeds(UNCOMMITTED_FACTOR)) {
-            self.apply_slice(self.replica.log().last().index);
+            self.apply_soon(self.replica.log().last().index);
+        }
+    }
+
+    /// One datagram can bring many entries, and each would be sure of a slice.
+    fn apply_soon(&mut self, index: u64) {
+        if meter::has_budget() {
+            self.apply_slice(index);
+            self.replay.has_had_slice = true;
+        } else {
+            self.replay.want(index);
         }
     }
 
@@ -95,8 +111,7 @@ impl Shard {
     fn apply_slice(&mut self, index: u64) {
         let index = self.replay.wanted.take().map_or(index, |wanted| wanted.max(index));
         self.apply_until(index, Some(Slice::begin()));
-        self.replay.wanted =
-            self.replay.entries.front().filter(|it| it.position.index <= index).map(|_| index);
+        self.replay.want(index);
     }
 
     fn apply_until(&mut self, index: u64, slice: Option<Slice>) {
@@ -149,7 +164,9 @@ impl Shard {
     }
 
     pub(super) fn tend_state(&mut self, now: Instant) {
-        if self.replay.wanted.is_some() {
+        if std::mem::take(&mut self.replay.has_had_slice) && !meter::has_budget() {
+            // One more entry may be as much again.
+        } else if self.replay.wanted.is_some() {
             self.apply_slice(self.replica.committed());
         } else if self.replay.entries.is_empty() {
             if self.replay.committed != self.replica.committed() {

@@ -27,6 +27,10 @@ impl Shard {
             && leader.router.is_idle_until(now + NOTICE, &leader.timeline, &self.state)
     }
 
+    pub(crate) fn may_stop_by(&self, by: Instant) -> bool {
+        self.leader.as_ref().is_some_and(|it| it.router.may_stop_by(by, &it.timeline, &self.state))
+    }
+
     /// When it next needs a tick. `None` if it needs each one.
     pub(crate) fn rests_until(&self, host: &Host) -> Option<Instant> {
         // A stop that only this replica has seen must reach its disk within milliseconds.

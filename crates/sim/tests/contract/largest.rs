@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidegate_proto::{topics::Published, *};
+use tidegate_sim::Processors;
 
 use crate::{
     lab::*,
@@ -296,4 +297,44 @@ fn a_client_s_steps_do_not_grow_with_its_backlog() {
         let largest = fail_together(count);
         assert!(largest <= 30_000, "{case}: {largest} units of work in one step");
     }
+}
+
+#[test]
+fn a_turn_s_loop_of_sends_is_applied_in_slices() {
+    let mut lab = Lab::new(1, |setup| setup.checks_invariants = false);
+    let (order, onward) = (lab.note(planner(0, 0)), lab.letter(Address::Actor(planner(1, 0)), TINY, 4));
+    lab.script(&order, move |turn, _| {
+        for _ in 0..60_000 {
+            turn.send([onward.clone()], Together::Independent, terms(Priority::Bulk, 9_000));
+        }
+    });
+    lab.send(&order, control(500));
+    expect_short_steps(&mut lab, ms(200), "backlogs-5");
+}
+
+#[test]
+fn a_burst_of_bulk_deposes_no_live_leader() {
+    let takeovers_beside = |burst: usize| {
+        let processors = Processors { shared: false, slowdown: 16.0, ..Processors::shared(2) };
+        let mut lab = Lab::new(1, |setup| setup.hardware.processors = Some(processors));
+        let flooder = Flooder::new(&mut lab);
+        let count = |lab: &Lab| lab.nodes().map(|it| lab.status(it).unwrap().counters.takeovers).sum::<u64>();
+        let (before, tiny) = (count(&lab), lab.letter(Address::Actor(carrier(0, 0)), TINY, 500));
+        for round in 0..800 {
+            if round % 100 == 0 {
+                flooder.send(
+                    &mut lab,
+                    0,
+                    vec![tiny.clone(); burst],
+                    Together::Independent,
+                    terms(Priority::Bulk, 2_000),
+                );
+            }
+            lab.send_stop([carrier(0, 1)]);
+            lab.run_for(ms(5));
+        }
+        count(&lab) - before
+    };
+    assert_eq!(takeovers_beside(1), 0);
+    assert_eq!(takeovers_beside(30_000), 0, "strain-9");
 }

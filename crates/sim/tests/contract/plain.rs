@@ -188,6 +188,22 @@ fn a_turn_that_began_after_a_safety_timer_s_is_run_again_and_sees_it() {
     });
 }
 
+/// A saturated node's standby looks more often meanwhile.
+#[test]
+fn a_node_knows_of_a_safety_timer_from_100_ms_before_it_rings() {
+    in_lab(|lab| {
+        let (trigger, stop) = (lab.note(carrier(0, 0)), lab.stop(carrier(0, 0)));
+        lab.script(&trigger, move |turn, _| {
+            turn.set_timer(1, ms(300), Span::ZERO, STOP, stop.payload.clone())
+        });
+        let at = lab.send(&trigger, control(100)).at;
+        for (millis, knows) in (210..300).map(|it| (it, true)).chain([(400, false)]) {
+            lab.run_to(at + ms(millis));
+            assert_eq!(lab.may_stop_within(NodeId(0), ms(100)), knows, "after {millis} ms");
+        }
+    });
+}
+
 #[test]
 fn a_turn_that_its_leader_never_logged_counts_once_under_the_next() {
     in_lab(|lab| {

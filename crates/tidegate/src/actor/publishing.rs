@@ -13,7 +13,7 @@ impl Turn<'_> {
     /// turn or not at all, and waits for no reader.
     ///
     /// A topic needs no declaration. Its name has up to 128 bytes of letters, digits and `-_./`. The turn fails if the
-    /// name is bad, or if the message takes over 1 MiB as JSON.
+    /// name is bad, if the message takes over 1 MiB as JSON, or if all its records take over 4 MiB.
     ///
     /// ```
     /// # use serde::{Deserialize, Serialize};

@@ -30,6 +30,9 @@ use crate::{
 
 /// A stop that overtakes its sender's other messages can take a pass for each recipient.
 const PASSES_MAX: usize = 1024;
+/// A stop waits for the step under way at each of its stages. For this long after one, a step admits only so much.
+const SPARES_STOP_FOR: Span = Span::millis(6);
+const BYTES_BESIDE_STOP: usize = 16 << 10;
 
 impl Router {
     pub(super) fn begin_schedule(&mut self, cx: &mut Context) {
@@ -182,11 +185,13 @@ impl Router {
 
     fn admit_messages(&mut self, cx: &mut Context, visit: &mut Visit) {
         let (mut heard, slice) = (None, Slice::begin());
+        let spares_stop = cx.host.net.now() < self.spares_stop_until;
         while let Some(id @ MessageId { stream, .. }) = visit.next()
             && (heard.is_none() || self.is_open_to(cx, stream))
         {
             // One more would have them all logged, which costs several times as much. The batch's end brings a step.
-            if self.executor.plain.is_full()
+            if (self.executor.plain.is_full()
+                || spares_stop && self.executor.plain.bytes() >= BYTES_BESIDE_STOP)
                 && self.admission.keeps_to_batches(stream)
                 && !cx.host.is_safety(stream)
                 && self.raised(cx, stream).is_none()
@@ -230,10 +235,11 @@ impl Router {
                     forgetting::extend_horizon(cx, &self.executor, stream, message.deadline);
                     self.route(cx);
                     let has_groups = self.participant.has_groups(message.target);
+                    let bytes = if spares_stop { message.payload.len() } else { 0 };
                     let holds_stream = self.admit(cx, id, message, &overtaken, is_forced);
                     if !cx.host.is_safety(stream) {
                         visit.charge(if slice.is_over() { usize::MAX } else { 0 });
-                        visit.charge(self.schedule.take_effort());
+                        visit.charge(self.schedule.take_effort() + bytes / 64);
                         if has_groups {
                             visit.charge_for_groups(self.schedule.messages());
                         }
@@ -545,6 +551,7 @@ impl Router {
 
     pub(super) fn on_safety_admitted(&mut self, cx: &mut Context, slot: u32, number: u64) {
         self.executor.add_stop(slot, number);
+        self.spares_stop_until = cx.host.net.now() + SPARES_STOP_FOR;
         if self.owed.holds(slot)
             || self.executor.has_open_turn(slot)
                 && self.schedule.get(number).is_some_and(|it| it.previous.is_some())
