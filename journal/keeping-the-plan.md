@@ -67,3 +67,7 @@ These are sums over four seeds of [limits-5's](bugs/0.8.0/limits-5.md) two simul
 | and a group's hops allow for a sixth, a third or half of the node's lag | 604,502; 617,798; 558,381 | 85; 94; 84 | 211; 275; 206 |
 
 Most misses that are left are of groups that were accepted in the load's first 100 ms, before the steps grew.
+
+## A test that was replaced
+
+`a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports_and_not_lifts` wanted 60 to 90% of position reports on time at ten times the load. Three seeds had 85, 88 and 91% at the start, and now have 93, 88 and 89%. So it failed for delivering more. Its upper bound stood for position reports giving way before lifts, which it now asserts directly. Its lower bound is now 80%.

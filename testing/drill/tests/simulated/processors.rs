@@ -163,7 +163,8 @@ fn a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports
     let (fits, tight, tenfold) = (shortage(1), shortage(3), shortage(10));
     assert_eq!(shares(&fits), [100; 4], "{fits}");
     assert!(matches!(shares(&tight), [5..=80, 90..=100, 99..=100, 100]), "{tight}");
-    assert!(matches!(shares(&tenfold), [0, 0, 60..=90, 90..=100]), "{tenfold}");
+    let tenfold_shares @ [.., position, lift] = shares(&tenfold);
+    assert!(matches!(tenfold_shares, [0, 0, 80..=99, 90..=100]) && position < lift, "{tenfold}");
 }
 
 fn on_three_nodes(rest: &str) -> Report {
