@@ -54,7 +54,13 @@ impl Echoes {
         self.waiting.insert(place, (at, wakes, stream, range));
     }
 
+    #[inline]
     pub(super) fn next_wake(&self) -> Instant {
+        if self.waiting.is_empty() { Instant::NEVER } else { self.first_wake() }
+    }
+
+    #[inline(never)]
+    fn first_wake(&self) -> Instant {
         self.waiting.iter().find(|(_, wakes, ..)| *wakes).map_or(Instant::NEVER, |(at, ..)| *at)
     }
 

@@ -38,9 +38,15 @@ pub(super) struct Stalls {
 }
 
 impl Stalls {
+    /// False for nearly every stream.
+    #[inline]
+    pub(super) fn may_hold(flow: &Outflow) -> bool {
+        flow.published > flow.unanswered + UNANSWERED_MIN
+    }
+
     /// The number below which a leader's stream may send now. A far deadline books no report, since a burst has mostly
     /// settled by then. So once a bound's worth has left, each stream waits to hear that its shard is there.
-    #[inline]
+    #[inline(never)]
     pub(super) fn may_leave_until(&mut self, net: &Net, flow: &Outflow) -> u64 {
         let (now, bound, end) = (net.now(), net.cluster.settings.report_bound, flow.published);
         let least = (flow.unanswered + UNANSWERED_MIN).max(flow.never_sent().start);
