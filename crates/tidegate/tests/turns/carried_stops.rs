@@ -931,3 +931,20 @@ fn a_late_stop_supersedes_its_senders_earlier_safety_message_and_no_later_one() 
         assert_eq!(port.sim.latch(port.rig(3)).is_lowered, !is_earlier);
     }
 }
+
+#[test]
+#[should_panic(expected = "the job outran the stop")]
+fn a_job_does_not_outrun_its_senders_late_stop_when_a_link_returns() {
+    for outage in (600..2400).step_by(60) {
+        let mut port = Port::new(&plain());
+        let cut = port.reach_only(&[]);
+        port.send(0, "rig/3", &Drive, Terms::control(secs(8)));
+        port.sim.run_for(millis(200));
+        port.stop(0, "rig/3", urgent());
+        port.sim.run_for(millis(outage));
+        port.sim.commands("motor/3");
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(3));
+        assert!(port.sim.commands("motor/3").is_empty(), "the job outran the stop");
+    }
+}
