@@ -210,4 +210,4 @@ One pair of 104 stops cannot tell the commits apart in braking. Of 3bb0684c's 89
 - **Bytes.** `mixed` still sends 43 GB, or 3.4 kB for each message offered. That fills more than two datagrams of 1,500 bytes, so no packing reaches 1.6. Fewer bytes must cross the wire.
 - **The hosts' stalls.** In each run the worst host lost 40 to 69% of its time to other tenants. Beside `mixed` the bare probe itself confirms only 92 to 94% in 20 ms, and Tidegate is within two points of it. That the same stalls cause the refusals for `deadline_too_short` is inferred.
 - **Five nodes on two cores.** The 1,000 nodes take 21 to 24 cores at rest. Under load they have 7,200 to 7,900 takeovers, where the faults struck 12 nodes. The fixes changed neither. Nor do the hosts explain the stops: the probe confirms about 60%, and Tidegate under 1%.
-- **Recovery and late brakes on 1,000 nodes.** One of 3bb0684c's two runs left shards without a known leader, and the other told gateways of a stop too late. Neither has been explained.
+- **Recovery and late brakes on 1,000 nodes.** One of 3bb0684c's two runs left shards without a known leader, and the other told gateways of a stop too late. Both have since been traced: [thousand-6](bugs/0.8.0/thousand-6.md) and [thousand-7](bugs/0.8.0/thousand-7.md).

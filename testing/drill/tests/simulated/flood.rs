@@ -126,3 +126,30 @@ fn what_queues_during_a_stall_is_no_flood() {
     let bulk = &report.verdict.traffic["bulk"];
     assert_eq!(bulk.on_time, bulk.offered, "{report}");
 }
+
+/// One zone of the port, on hosts so slow that a node's step takes longer than a tick.
+#[test]
+#[should_panic(expected = "thousand-6")]
+fn nodes_that_fall_far_behind_their_sockets_keep_delivering_and_answer_at_the_end() {
+    let text = "name = 'behind'
+        warmup = '1s'
+        duration = '5s'
+        cluster = { nodes = 10 }
+        terminal = { zones = 1, carriers = 60, planners = 150, gateways = true }
+        network = { delay = '250us', jitter = '250us' }
+        processors = { cores = 1, shared = false, real_time = true, slowdown = 52 }
+        traffic = [
+            { name = 'stop', kind = 'stop', from = 'client', rate = 2, priority = 'safety', deadline = '20ms' },
+            { name = 'position', kind = 'message', from = 'carrier', to = 'planner', zipf = 1.0, rate = 1800, priority = 'control', deadline = '100ms' },
+            { name = 'planning', kind = 'message', from = 'planner', to = 'planner', zipf = 0.9, bytes = [64, 1024], rate = 2100, priority = 'bulk', deadline = '2s' },
+        ]";
+    (0..4).into_par_iter().for_each(|seed| {
+        let report =
+            simulated::run(&Scenario { seed, ..Scenario::parse("test", text).unwrap() }, None).unwrap();
+        let position = &report.verdict.traffic["position"];
+        assert!(
+            report.verdict.unanswered_actors == 0 && position.on_time * 4 > position.offered,
+            "thousand-6: {report}"
+        );
+    });
+}
