@@ -215,7 +215,7 @@ Nobody else has checked these.
 |---|---|---|
 | `what_a_lossy_network_fails_is_charged_to_no_fault` | Its links take 4 ms, and took 2. The loss and all assertions are the same. | It needs over 60 failed stops, and [copies of stops](bugs/0.6.0/known-39.md) left 42. At 21% loss one seed had 57. Now 12 seeds have 142 to 190. |
 | `a_report_keeps_its_bound_after_a_loss_of_power` | Its cut goes both ways, and it forbids an early report. | [It could never have passed.](bugs/drill-9.md) |
-| `under_loss_with_a_follower_dead_…` | The loss ends after its assertion. | The lab's audit, which it had never reached, needs a large answer. |
+| `under_loss_with_a_follower_dead_…` | The loss ends before the lab's audit. It allows 30 slow brakes of 3,000 on six seeds, and allowed 5 of 500 on one. | The mean is 2 of 500, but 2 seeds of 30 have over 5. The lab's audit, which it had never reached, needs a large answer. |
 | `nor_does_one_that_dies_just_after_a_queue` | It has 15 more cases beside its first. | |
 
 ## Four changes that only their authors had read

@@ -9,3 +9,5 @@ Found by an outside reading of the manual and the journal (a model). One was 55 
 Admission now [allows for the wait](../starts-1.md). `Report::held` now counts it (`entering::a_report_says_how_long_it_waited_for_its_actor_to_enter_a_set`). The report still waits, since its turn could move a machine whose new set is stopped. And [a later check](../../record-check-of-0.8.0.md#every-failure) had one more that was late with no explanation.
 
 The rest has no test but `testing/bugs/records/soak.py`, which rarely shows one.
+
+Two rounds of the witness before 0.9.0 had one more each, with no stall. A command's `Unconfirmed` came 2.3 s after its deadline, beside a killed node and a cut-off one, and about 340 ms after the last of those faults had ended. A group's `Delivered` came 376 ms after its deadline, after a power cut. Neither was traced.

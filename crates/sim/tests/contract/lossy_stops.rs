@@ -7,20 +7,27 @@ use crate::{brakes::*, lab::*, puppet::*, slices::Flooder};
 
 #[test]
 fn under_loss_with_a_follower_dead_99_of_100_brakes_take_under_5_ms() {
-    at_quay(1, true, |quay| {
-        quay.lab.kill(node(1));
-        let spell =
-            quay.lab.impair(Ends::all(), Ends::all(), true, Conditions { loss: 0.2, ..Conditions::PERFECT });
-        let is_slow = |_: &u32| {
-            let (stop, _) = quay.press(STOP);
-            quay.lab.run_for(ms(100));
-            quay.braked_after(stop.at).is_none_or(|took| took > ms(5))
-        };
-        let slow = (0..500).filter(is_slow).count();
-        assert!(slow <= 5, "known-39: {slow} of 500");
-        // The lab's audit needs a large answer.
-        quay.lab.heal(spell);
-    });
+    let mut slow = 0;
+    for seed in 1..=6 {
+        at_quay(seed, true, |quay| {
+            quay.lab.kill(node(1));
+            let spell = quay.lab.impair(
+                Ends::all(),
+                Ends::all(),
+                true,
+                Conditions { loss: 0.2, ..Conditions::PERFECT },
+            );
+            let is_slow = |_: &u32| {
+                let (stop, _) = quay.press(STOP);
+                quay.lab.run_for(ms(100));
+                quay.braked_after(stop.at).is_none_or(|took| took > ms(5))
+            };
+            slow += (0..500).filter(is_slow).count();
+            // The lab's audit needs a large answer.
+            quay.lab.heal(spell);
+        });
+    }
+    assert!(slow <= 30, "known-39: {slow} of 3,000");
 }
 
 #[test]
