@@ -205,7 +205,7 @@ No limit, seed or load of the drill's `processors`, `flood`, `reports` or `workl
 
 ## Changed with the long steps
 
-`decided_groups::no_step_takes_on_all_…` now sends 2,000 groups in a burst just before the kill, once to be delivered and once to fail. It used to spread failing groups over ten seconds, and those are now [forgotten](bugs/0.8.0/core-6.md) within two. Its bound is the same. The mutant `accept-past-plain-messages` follows the code. The simulator [no longer calls](bugs/0.8.0/known8-30.md) a step a spin that does a slice of work. Nobody else has checked these.
+`decided_groups::no_step_takes_on_all_…` now sends 2,000 groups in a burst just before the kill, once to be delivered and once to fail. It used to spread failing groups over ten seconds, and those are now [forgotten](bugs/0.8.0/core-6.md) within two. Its bound is the same. The mutant `accept-past-plain-messages` follows the code. The simulator [no longer calls](bugs/0.8.0/known8-30.md) a step a spin that does a slice of work. The budgets of `peak` and `stop` are [about 1% higher](long-steps.md#what-it-gained-and-cost). Nobody else has checked these.
 
 ## Changed with reports and losses
 

@@ -39,9 +39,24 @@ It replaces the caps of alarms and deadlines, suspensions, retired actors' items
 | [An edit of the rules](bugs/0.6.0/known-40.md) | Only the keys of rules that the edit changes are looked at. | Stops write cells too, and cannot wait for a sliced revision. Converting a cell at its first touch was judged likelier to give a wrong answer than worth the time. |
 | [A burst of bulk](bugs/0.6.0/strain-9.md) | A stop no longer has other senders' plain messages logged ahead of it, and steps take fewer bytes for 6 ms after it. | Neither is enough alone: bulk that found no room among the plain messages had them logged all the same. |
 
+## What it gained and cost
+
+One run each, on three cores of a host at a load of 60 to 150.
+
+| Script | Before | After |
+|---|---|---|
+| core-5 | 3 takeovers, and 4.2 to 5.6 s a group | 1 takeover, and 1.6 s. One run of an earlier build had 10. |
+| limits-3, `apply` | 40 leaders deposed, and 23 stops failed | none |
+| limits-3, a start with 3,000 sets | 63 deposed, as it was found | 1 |
+| limits-9 | 39 to 91 takeovers, as it was found | none, since the turn fails |
+| known-38 | not run again | none |
+
+`peak` takes 43,148 instructions a message, and took 42,786 just before. `stop` takes 239,685. Each step asks whether there is a list, a survey or a large group to go on with, and no function gained over 150. Other fixes of the same hour are in those counts. Their budgets rose from 43,000 to 43,500, and from 239,000 to 241,000.
+
 ## Wrong guesses
 
 - The full shard's step of 204,059 units was taken for expiry. It was dispatch, which passed over the heap's entries of all that had expired.
+- A step of 32,640 units in a loop of sends was put down to followers, whose slices were tightened twice. It was the leader, which weighed all the sends of the entries that had been committed together.
 - The takeovers in a burst were put down to its first cycle. A trace of the simulated threads showed a step of 14 ms that logged 106 KB, because a stop had come.
 
 ## What is still long
