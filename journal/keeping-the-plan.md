@@ -47,6 +47,23 @@ The simulator runs a job in one piece, so a stop cannot end a batch between two 
 
 To let long timers yield to every booking, for 30 or 500 ms past their time, gained nothing: 8 and 7 of 12 seeds of `sequences-beside-long-timers` failed, and none with the visit.
 
+These are 22 workloads that had once failed, on 16 seeds each, before and after the fixes of the first four rows:
+
+| | runs that failed | on time | refused | accepted misses after the warm-up |
+|---|--:|--:|--:|--:|
+| the start | 38 of 352 | 965,602 | 997,424 | 53 |
+| with those | 21 | 965,052 | 997,989 | 38 |
+
+Fresh workloads show no rate that has surely fallen, and the aim of none in 10,000 is not met:
+
+| Fresh workloads | Code | With accepted misses | With late reports | With needless refusals or an inversion |
+|---|---|--:|--:|--:|
+| 5,000 from 2004000000 | 48287d8d | 7 | 1 | 1 |
+| 5,000 from 2004005000 | with most of the fixes | 4 | 0 | 1 |
+| 2,000 from 2004010000 | with all | 0 | 1 | 2 |
+
+Three of those four misses have since been fixed. The last row's 2004010539 and 2004010817 fail at the start too, and neither they nor 2004011237 were traced.
+
 What is left:
 
 - **A full worker beside many groups.** In `testing/bugs/drills/groups-on-a-full-worker.toml` control is offered at twice a worker's time. Holds begin 20 to 45 ms behind their bookings, and a group that loses its own is booked past its deadline. 11 of 12 seeds fail.
@@ -67,6 +84,8 @@ These are sums over four seeds of [limits-5's](bugs/0.8.0/limits-5.md) two simul
 | and a group's hops allow for a sixth, a third or half of the node's lag | 604,502; 617,798; 558,381 | 85; 94; 84 | 211; 275; 206 |
 
 Most misses that are left are of groups that were accepted in the load's first 100 ms, before the steps grew.
+
+The real script of limits-5 ran once, on cores that it shared with the whole CI. It had no violation at 168,000 offered, and 39 late reports at 335,000, so it failed. Only 35,000 a second were on time, which says nothing on such cores.
 
 ## A test that was replaced
 

@@ -19,3 +19,5 @@ The script still fails in about one run of four on idle cores: 30 accepted messa
 Saves are now planned with the worst recent estimate, which fades over about 8 s, since a burst ends with warm caches and the next begins with cold ones. The test is `saves::a_run_of_quick_saves_does_not_hide_that_the_next_burst_begins_with_slow_ones`. The script has not been run with it on idle cores, so the bug stays open.
 
 Since [limits-1](0.8.0/limits-1.md) that estimate is the mean over 16 ms of saving. The script then had no miss in four runs on a busy machine, which is too few to close the bug.
+
+With the changes of [keeping the plan](../keeping-the-plan.md) it passed three more runs, again on a busy machine. It had failed on idle cores.

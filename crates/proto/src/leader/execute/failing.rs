@@ -47,11 +47,16 @@ impl Executor {
         all.len() > count || is_large && !actor.is_wary
     }
 
-    /// What the save before this message's turn takes. `saving` is that of a large state.
     #[inline]
+    pub(in crate::leader) fn has_failing(&self) -> bool {
+        !self.failing.0.is_empty()
+    }
+
+    /// What the save before this message's turn takes. `saving` is that of a large state.
+    #[cold]
     pub(in crate::leader) fn savepoint_takes(&self, view: View, message: &Message, saving: Span) -> Span {
         let Failing(all) = &self.failing;
-        let actor = all.first().and_then(|_| view.state.actors.get(&message.target));
+        let actor = view.state.actors.get(&message.target);
         let actor =
             actor.filter(|it| all.iter().any(|&(handler, _)| handler == (it.actor_type, message.kind)));
         match actor.map(|it| it.saved[Part::Body as usize].len()) {

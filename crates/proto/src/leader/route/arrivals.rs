@@ -53,9 +53,11 @@ impl Router {
     }
 
     /// A large state that has yet to be loaded takes about as long again. A handler that fails needs a save of its own.
-    #[inline]
+    #[inline(always)]
     fn with_state(&self, cx: &Context, message: &Message, mut cost: Cost) -> Cost {
-        cost.time += self.executor.savepoint_takes(cx.view(), message, cost.saving);
+        if self.executor.has_failing() {
+            cost.time += self.executor.savepoint_takes(cx.view(), message, cost.saving);
+        }
         if cost.saving > Span::ZERO && !self.executor.is_loaded(message.target) {
             cost.saving = cost.saving * 2;
         }
