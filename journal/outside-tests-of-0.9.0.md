@@ -32,6 +32,27 @@ So the testers have not run dry: each found about seven bugs in under an hour, i
 
 The berth's record check of 3bb0684c had three runs on 264 nodes, with 209 faults, 41,949 sends, 638 stops and 9,738 moves. It found nothing, and noticed 13 of 13 planted faults. It has no groups, timers or shared rules. The dock took 220 backups under kills and pauses, and the 12 slowest restored whole. No tester has tried the changes to planning and batches, or the fixes of the berth's and the dock's finds.
 
+## In the third landing
+
+| Test | Aimed at | Finds | A machine moves, or a stop is wrongly called a success | New with a fix |
+|---|---|---|---|---|
+| tally | 48287d8d's core, and the record | 2 | 1 | 1 |
+| cleat | its clients and connectors | 9 | 4 | 3 |
+| winch | its operator's tools | 8 | 4 | 1 or more |
+| bollard | the fixes of those, at 6099ad2e | 9 | 6 | 2 |
+
+So the number has not fallen. Nearly all are second cases of late stops, or of layouts that go back.
+
+The tally's record check had 239 rounds on 3 to 264 nodes, with 44.8 million sends, 1,921 faults and 189,000 groups, and noticed 38 of 38 planted faults. Seven rounds failed for [tally-1](bugs/0.8.0/tally-1.md), and others for four of its own checks, which it narrowed. It did not judge timing, and 2% of actors' reports were late under faults.
+
+The winch backed up 1 GB from 100 nodes on one host, while one node a second was killed or paused. Each of three backups ended at its first try, and all 4,000 states came back right.
+
+| Link | Backup | Faults | Restore |
+|---|--:|--:|--:|
+| full speed | 3.7 s | 3 | 9.4 s |
+| 200 Mbit/s | 43.8 s | 43 | 10.7 s |
+| the same, with pauses of 1.5 s only | 45.0 s | 46 | 8.8 s |
+
 ## What that taught
 
 - **Fixes made about as many bugs as they had second cases.** Five of the ledger's eight were new, and 0.8.0 passed their scripts. Run each such script on the release too, since that tells the two apart.
