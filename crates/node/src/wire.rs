@@ -249,6 +249,19 @@ impl Wire {
         self.read_after_safety(Lane::Lazy, &mut handle);
     }
 
+    /// Whether a lane has more than its slice could take.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.ports.iter().any(|port| port.is_behind)
+    }
+
+    /// Reads another slice of every lane, with no wait in between to say which have more.
+    pub(crate) fn read_on(&mut self, handle: impl FnMut(Instant, Span, Received)) {
+        self.ports.iter_mut().for_each(|port| port.may_have_more = true);
+        let had_stop = self.has_stop;
+        self.read(handle);
+        self.has_stop |= had_stop;
+    }
+
     /// Whether the lazy lane is so busy that it cannot be left until the tick.
     pub(crate) fn is_lazy_busy(&self) -> bool {
         self.lazy_bytes_read > self.lazy_bytes_max || self.ports[Lane::Lazy as usize].is_behind
@@ -379,10 +392,7 @@ impl Wire {
             return Instant::NEVER;
         }
         let now = self.clock.now();
-        let is_busy = self.is_crowded
-            || wake <= now
-            || self.boost.is_raised_for_stop()
-            || self.ports.iter().any(|port| port.is_behind);
+        let is_busy = self.is_crowded || wake <= now || self.boost.is_raised_for_stop() || self.is_behind();
         if !self.has_stop {
             self.link.rekey(now, is_busy);
             self.flush(Lane::Lazy);
@@ -422,8 +432,7 @@ impl Wire {
         } else {
             timeout = sleep_for(timeout, self.tick);
         }
-        let is_behind = self.ports.iter().any(|port| port.is_behind);
-        let may_sleep = !is_behind && timeout > Span::ZERO && self.alarm.may_sleep(wake_for_lazy);
+        let may_sleep = !self.is_behind() && timeout > Span::ZERO && self.alarm.may_sleep(wake_for_lazy);
         let timeout = if may_sleep { timeout } else { Span::ZERO };
         self.counters.longest_cycle = self.counters.longest_cycle.max(began - self.woke);
         self.rests_since = began;

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     network::datagrams,
-    process::{Core, Input, Machine},
+    process::{Core, Input, Machine, Process},
     processor::{Host, Processors, Runnable, SLICE, cost},
     steal::Freezes,
     up_to,
@@ -97,6 +97,10 @@ pub(crate) struct IoThread {
     /// By lane: its last slice ended before all was read, and its last turn to be read was left out.
     is_behind: [bool; 3],
     was_passed_over: [bool; 3],
+    /// Since when it has read slice after slice with no step, and whether a stop has come meanwhile.
+    catching_up: Option<(Span, bool)>,
+    /// When its last step began, if a lane had more.
+    left_unread_at: Option<Span>,
     /// Of all the process's threads.
     pub(crate) processor_time: Span,
 }
@@ -309,7 +313,8 @@ impl World {
             return Span::ZERO;
         }
         let most_urgent = (0..io.errands.len()).min_by_key(|&at| io.errands[at].lane());
-        if let Some(at) = most_urgent.filter(|_| io.errands_took < Job::BRIEF && !io.left.1) {
+        let is_free = io.errands_took < Job::BRIEF && !io.left.1 && io.catching_up.is_none();
+        if let Some(at) = most_urgent.filter(|_| is_free) {
             let is_crowded = real_time && matches!(&process.core, Core::Node(node) if node.is_crowded());
             if is_crowded && io.errands[at].lane() != Lane::Safety && io.raised_at.take().is_some() {
                 // It comes down first, and so gives way to raised threads.
@@ -323,8 +328,9 @@ impl World {
             return takes;
         }
         (io.errands_took, io.is_wanted) = (Span::ZERO, false);
-        let mut takes = cost::STEP + if io.left.1 { cost::WAKE_UP } else { Span::ZERO };
+        let mut takes = if io.left.1 { cost::WAKE_UP } else { Span::ZERO };
         self.tell_of_sleep(index);
+        let has_stop = !self.process(index).inbox.lanes[Lane::Safety as usize].is_empty();
         let stops_take = self.read_lane(index, Lane::Safety, false);
         takes += stops_take;
         // The real shell reads nothing between a stop's job and the step that logs it.
@@ -336,6 +342,10 @@ impl World {
             let is_passed_over = was_passed_over[lane as usize];
             takes += self.read_lane(index, lane, is_passed_over);
         }
+        if self.reads_on(index, has_stop || has_run_stop) {
+            return self.own_work(index, takes);
+        }
+        takes += cost::STEP;
         let driver_wake = self.advance(index);
         let process = self.process(index);
         let outputs = &mut process.io.outputs;
@@ -348,6 +358,23 @@ impl World {
         takes += outputs.iter().map(output_cost).fold(cost::SYNC * i64::from(syncs), |sum, it| sum + it);
         self.process(index).io.timer = self.next_step(index, driver_wake).max(time);
         self.own_work(index, takes)
+    }
+
+    /// Whether a node is so far behind that it reads another slice before its next step.
+    fn reads_on(&mut self, index: usize, has_stop: bool) -> bool {
+        let (time, now) = (self.now, self.local_now(self.machines[index].peer));
+        let Process { core, io, .. } = self.process(index);
+        let (since, had_stop) = io.catching_up.take().unwrap_or((time, false));
+        let (has_stop, is_behind) = (has_stop || had_stop, io.is_behind.contains(&true));
+        let behind_for = has_stop.then(|| io.left_unread_at.map_or(Span::ZERO, |at| since - at));
+        let reads_on = is_behind
+            && matches!(core, Core::Node(node) if time - since < node.catch_up_time(now, behind_for));
+        if reads_on {
+            io.catching_up = Some((since, has_stop));
+        } else {
+            io.left_unread_at = is_behind.then_some(time);
+        }
+        reads_on
     }
 
     /// A process may be killed while it waits for a core.

@@ -129,7 +129,6 @@ fn what_queues_during_a_stall_is_no_flood() {
 
 /// One zone of the port, on hosts so slow that a node's step takes longer than a tick.
 #[test]
-#[should_panic(expected = "thousand-6")]
 fn nodes_that_fall_far_behind_their_sockets_keep_delivering_and_answer_at_the_end() {
     let text = "name = 'behind'
         warmup = '1s'
@@ -147,9 +146,6 @@ fn nodes_that_fall_far_behind_their_sockets_keep_delivering_and_answer_at_the_en
         let report =
             simulated::run(&Scenario { seed, ..Scenario::parse("test", text).unwrap() }, None).unwrap();
         let position = &report.verdict.traffic["position"];
-        assert!(
-            report.verdict.unanswered_actors == 0 && position.on_time * 4 > position.offered,
-            "thousand-6: {report}"
-        );
+        assert!(report.verdict.unanswered_actors == 0 && position.on_time * 4 > position.offered, "{report}");
     });
 }
