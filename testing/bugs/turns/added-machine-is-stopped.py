@@ -31,6 +31,9 @@ def test():
         sleep(1)
         return "drive" in gateway.since(0)
 
+    # Every new machine is held, so only `stops` shows whether it is under its set's stop too.
+    if "--replace" not in sys.argv:
+        wait_for("stop of the new machine", lambda: "rig/1" in cluster.run("stops").stdout, 40)
     if not CONTROL and drives():
         return True
     button.until_delivered("yard", "resume", how="broadcast", within=1000)

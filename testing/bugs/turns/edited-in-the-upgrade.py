@@ -130,6 +130,8 @@ def only_these_drive(cluster, button, free, held):
         return all("drive" in gateways[n].since(0) for n in free + held * CONTROL)
 
     wait_for("move of the machines that nothing has stopped", all_drive, 40)
+    if not CONTROL:  # A parking holds it anyway, so only `stops` shows that it is under its set's stop.
+        wait_for("stop of the new member", lambda: f"rig/{held[0]}" in cluster.run("stops").stdout, 40)
     return CONTROL or not any("drive" in gateways[n].since(0) for n in held)
 
 

@@ -15,6 +15,8 @@ use tidegate::Priority;
 const SPARE: i64 = 8;
 /// A stop that is owed runs at once, unless a fault comes between.
 const OWED_STOP_WITHIN: i64 = 2 * SECOND;
+/// A shard knows a late stop's date no worse than this, on the audit's links.
+const LATE_STOP_DOUBT: i64 = 20 * MS;
 pub(super) const EXCUSED: &str =
     "accepted sends that missed, excused since a node on their way was not running";
 
@@ -105,6 +107,7 @@ fn supersession(history: &History, verdict: &mut Verdict) {
                     stops
                         .get(&(member.origin.sender(), member.to))
                         .is_some_and(|stops| stops.iter().any(is_later))
+                        || is_just_after_late_stop(history, member)
                 });
             let right = displaced
                 || is_resumed_again(history, message, told.at)
@@ -115,6 +118,18 @@ fn supersession(history: &History, verdict: &mut Verdict) {
             verdict.check(Check::FalseSupersession, right, || format!("{message:?}"));
         }
     }
+}
+
+/// Whether its sender had only just sent the same actor a trip's stop, which had no turn of its own.
+fn is_just_after_late_stop(history: &History, message: &Message) -> bool {
+    matches!(message.to, Party::Winch(number) if has_trip(number))
+        && history.messages.iter().any(|stop| {
+            (stop.order.verb, stop.origin.sender(), stop.to)
+                == (Verb::Halt, message.origin.sender(), message.to)
+                && stop.deliveries.is_empty()
+                && !history.clocks.before(message.sent.1, stop.sent.0)
+                && !history.clocks.before(stop.sent.1 + LATE_STOP_DOUBT, message.sent.0)
+        })
 }
 
 /// Whether it is a resume that had to wait, and behind which its sender has sent the same actor another.

@@ -171,6 +171,7 @@ def corruptions(j):
     yield "stop_missed_in_one_failure", lambda: [fail(s) for s in j.posted if in_kill(s)]
     yield "accepted_missed", lambda: fail(send(accepted, **plain))
     yield "accepted_group_missed", lambda: fail(send(accepted, how="atomic", kind="op"))
+    yield "accepted_group_missed", lambda: fail(send(accepted, how="atomic", kind="op"), "not_attached")
     yield "accepted_lost", lambda: fail(next(filter(survivor, j.sends.values())))
     yield (
         "time_lost_though_sender_ran",

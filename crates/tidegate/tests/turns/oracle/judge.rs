@@ -233,7 +233,7 @@ impl<'a> Judge<'a> {
 
     /// When a new machine was first seen to live, if that was after this stop of its set. A trip's stop is kept for it.
     fn birth_after(&self, stop: &Call, cart: u32) -> Option<Span> {
-        let born = self.record.births.get(&cart).copied();
+        let born = self.record.births.get(&cart).copied().filter(|_| stop.delivered_to(cart).is_none());
         born.filter(|&born| stop.given < born && stop.set().is_some() && !self.is_trip(stop))
     }
 

@@ -165,6 +165,28 @@ fn only_a_later_unlock_of_its_own_key_supersedes_a_lifts_command() {
 }
 
 #[test]
+fn a_stop_supersedes_a_later_message_only_if_it_is_a_late_trip_of_the_same_sender_and_just_before() {
+    for (to, is_late, is_own, after, right) in [
+        (A, true, true, 1, true),
+        (B, true, true, 1, false),
+        (A, false, true, 1, false),
+        (A, true, false, 1, false),
+        (A, true, true, 30, false),
+    ] {
+        let found = broken(|s| {
+            let halt = if is_own { one(to, Verb::Halt) } else { s.call_as_other(10, to, Verb::Halt) };
+            is_own.then(|| s.call(10, &halt));
+            let drive = one(to, Verb::Drive);
+            s.call(10 + after, &drive);
+            (!is_late).then(|| s.run(50, &halt, 0));
+            s.tell(200, &halt, if is_late { missed() } else { DELIVERED });
+            s.tell(201, &drive, Word::Missed("Superseded".into()));
+        });
+        assert_eq!(found.contains(&Check::FalseSupersession), !right, "{to:?} {is_late} {is_own} {after}");
+    }
+}
+
+#[test]
 fn a_replay_has_the_target_fields_and_sender_of_its_stop() {
     for (to, key, sender, right) in
         [(A, 0, None, true), (B, 0, None, false), (A, 1, None, false), (A, 0, Some(V), false)]

@@ -257,9 +257,7 @@ class Messages:
         is_restored = is_doubt and any(d.since < r.at and s.lo < d.at for d in self.r["in_doubt"])
         self.require(not is_doubt or is_restored, "needless_doubt", s, r)
         if "release restart" in r.text:
-            began = max((h.at for h in self.r["may_hold"] if h.at < r.at), default=None)
-            is_held = began and not any(began < o.since and o.at < s.lo for o in self.r["order"])
-            self.require(is_held, "needless_hold", s, r)
+            self.require(self.may_be_held(s.lo, r.at), "needless_hold", s, r)
         if "the handler failed" in r.text:
             # One that records hundreds of timers on a budget of 60 µs does overrun by itself.
             is_long = lambda t: self.deeds[t.run] > 500 and t.t1 - t.lo > 2 * MS
@@ -283,6 +281,19 @@ class Messages:
             self.require(s.how == "command" and s.by.startswith("account"), "false_reason", s, r)
         elif r.why in NEVER | {"retired"}:
             self.require(False, "false_reason", s, r)
+
+    def may_be_held(self, since: int, until: int) -> bool:
+        began = max((h.at for h in self.r["may_hold"] if h.at < until), default=None)
+        return bool(began) and not any(began < o.since and o.at < since for o in self.r["order"])
+
+    def commands_machine_that_is_out(self, s: Record, last: Record) -> bool:
+        """A group fails whole if a member commands a machine that is held, or that has no gateway."""
+        if s.how not in GROUPS or last.why not in ("not_attached", "constraint"):
+            return False
+        # Other shards hear of a release within about 100 ms.
+        runs, is_held = {t.run for t in self.runs[s.id]}, self.may_be_held(s.lo - 200 * MS, last.at)
+        hoists = (it.to[0] for it in self.r["send"] if it.how == "command" and it.run in runs)
+        return any(is_held or self.gateway_changed(it, s.lo, last.at) for it in hoists)
 
     def was_out_of_touch(self, s):
         """For all of `settle_within`. Only a trial cuts a sender off for so long."""
@@ -372,6 +383,7 @@ class Messages:
                 and s.how in ("one", *GROUPS)
                 and not s.limited
                 and last.why != "superseded"
+                and not self.commands_machine_that_is_out(s, last)
             ):
                 taken = s.reports[0].outcome == "accepted"
                 if taken and calm:
