@@ -81,7 +81,7 @@ class Judge:
             self.need("retired_twice", last["actor"] not in self.retired, last)
             self.retired[last["actor"]] = last
             self.chains[last["actor"]] = [self.chain(last["run"]), self.chain(last["note"]["latch"])]
-        if any(it[0] == "power" for it in self.record["faults"]):
+        if any(it[0] in ("power", "restore") for it in self.record["faults"]):
             # Its word of retiring may have been missed with the time lost. Then its last try is taken.
             for run in sorted(self.runs.values(), key=lambda run: -run["s"][0]):
                 if run["actor"] not in self.chains and {"do": "retire"} in run["acts"]:
