@@ -243,6 +243,10 @@ Nobody else has checked these.
 | The ledgers' `false_superseded` | A resume from a timer's turn counts from when the timer was set. | [Timers](../docs/timers.md) | The old case |
 | The ledgers' `reordered` | A safety turn's message may pass an ordinary turn's stop, unless something that this turn had sent was already running. | [A stop has its place once its turn is committed.](../docs/guarantees.md#delivery) | A stop whose turn's other message has run |
 | `moves.py`: `moves_before_resume` | A stay's check ends at the next `unpark`. | [Moving a machine](../docs/applying.md#moving-a-machine) | A move just after an `unpark` |
+| The ledgers' last states of spawned actors | A restore too may have missed the word that one has retired. Its last try then counts, as after a power cut. | [After a restore](../docs/backups.md#after-a-restore) | None |
+| The witness's `accepted_*` | A group may fail if a member commands a machine that is held, was released under 200 ms before, or has no gateway. | [Groups](../docs/groups.md) | A group that commands nothing. That case has not been run. |
+| The audit's `false_supersession` | A command may give way to a hold that refused another to that machine within 2 s. | [Outcomes](../docs/sending.md), which named no hold until this alarm | Another machine's hold, and a later one |
+| The same | A message may give way to its sender's own trip from the 20 ms before, if that stop had no turn. | [Trips](../docs/brakes.md#trips). That sentence was added for this alarm, so it is a narrower promise. | A stop that is no trip, ran, is another sender's, or is older |
 | The audit's `lost_join` and `stuck` | The judge is unchanged. Its operator ends restart holds, and `two-blank` renames the disk that it used to copy. | [Restarts](../docs/restarts.md) | The judge's own tests |
 
 ## Older scripts that edited files
@@ -257,3 +261,23 @@ An edit with a restart no longer takes effect, so these could not run, or passed
 | stale-button of 0.7.0 | The button is paused through the `apply`, so that it still learns of the machine only after the restart. |
 
 fleet-16's script has a second case, with 5 s before `apply`, and CI runs both.
+
+## Read from 48287d8d to 035c203e
+
+A model that wrote none of the changes read every change to an existing test, checker, rig, script or budget. No budget has changed.
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| The oracle's judge | A set's stop that is no trip, and is older than the first sight of a new machine, binds it only while a member is under it. | weaker, and strict again | The first sight can come late under faults, so even a stop that was delivered to that machine could go unjudged. Such a stop now always binds. Only CI's seeds have run with that. |
+| `added-machine-is-stopped.py`, and two cases of `edited-in-the-upgrade.py` | The machine is added by a plain `apply`, or is parked first. | weaker, and strict again | Either holds it, whatever its set's stop. They now demand that `stops` lists it. With `--replace`, and for the set `braked`, only the hold is shown. |
+| The simulator's check for spins | A wake with 1,000 units of work is no spin, up to 100 million in a row. | weaker | A busy loop that does some work and then ends now passes for longer. Sliced steps need some such allowance, and an endless loop still fails. |
+| The model of groups | It rules out the new word `Void`. | incomplete | No model checks that an abort may be forgotten before its deadline. |
+| `a_shortage_of_processors_costs_…` | 80 to 99% of position reports are on time, and fewer than lifts. It was 60 to 90%. | as strict | It asserts the order that the upper bound stood for. |
+| `what_a_lossy_network_…` | Its links take 4 ms. | as strict | That keeps its 60 failed stops. |
+| The drill's `lost_brake` | A replay has its stop's trip, while that is open. | as strict | A stop's own turn has long had that. Two false cases are planted. |
+| The oracle's judge | It allows a resume during a second join, and pairs no stop after a leave. | decided | The first needs an earlier delivery of that stop, and the second is the manual's. Neither has a planted case. |
+| `attaching::a_gateway_that_owes_a_default_stop_…` | With its trip removed, the machine needs `release machines`. | decided, stricter | It must not drive before. |
+| `the_nodes_that_are_left_retire_…` | The version is 100,002. | decided | It is still exact. |
+| `.ci/terminal`, `a_node_that_has_lost_a_full_stops_version_…`, `a_client_that_runs_through_two_restores_…`, `no_step_takes_on_all_…`, `a_report_keeps_its_bound_after_a_loss_of_power`, the simulator's links | They judge failed stops, lose a retry, or gain cases. | stricter | |
+
+The five that were [made strict again](#read-after-the-fixes-of-layouts-late-stops-and-load) do what is said of them. The other changes move tests that used to be expected to fail, or follow the code in mutants.

@@ -17,6 +17,8 @@ const SPARE: i64 = 8;
 const OWED_STOP_WITHIN: i64 = 2 * SECOND;
 /// A shard knows a late stop's date no worse than this, on the audit's links.
 const LATE_STOP_DOUBT: i64 = 20 * MS;
+/// A machine that is held has some command refused this near to any other.
+const HOLD_SHOWS_WITHIN: i64 = 2 * SECOND;
 pub(super) const EXCUSED: &str =
     "accepted sends that missed, excused since a node on their way was not running";
 
@@ -114,7 +116,8 @@ fn supersession(history: &History, verdict: &mut Verdict) {
                 || is_crossed(history, message, told.at)
                 || is_barred(history, message, told.at)
                 || is_between_gateways(history, message, told.at)
-                || is_revoked(history, message, told.at);
+                || is_revoked(history, message, told.at)
+                || is_held(history, message, told.at);
             verdict.check(Check::FalseSupersession, right, || format!("{message:?}"));
         }
     }
@@ -199,6 +202,18 @@ fn is_between_gateways(history: &History, command: &Message, told: Stamp) -> boo
     };
     tenures().count() > 1
         && tenures().any(|tenure| !history.clocks.before(told, tenure.asked()) && is_new(tenure))
+}
+
+/// Whether it is a command to a machine under a restart hold, which is the audit's only cause of that refusal.
+fn is_held(history: &History, command: &Message, told: Stamp) -> bool {
+    let refusal = Word::Refused("Constraint".into());
+    command.to.is_endpoint()
+        && history.messages.iter().any(|other| {
+            other.to == command.to
+                && other.told.iter().any(|it| it.word == refusal)
+                && !history.clocks.before(other.sent.1 + HOLD_SHOWS_WITHIN, command.sent.0)
+                && !history.clocks.before(told + HOLD_SHOWS_WITHIN, other.sent.0)
+        })
 }
 
 /// Whether it is the command of a lift whose permit was revoked before the report.

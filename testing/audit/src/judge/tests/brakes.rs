@@ -187,6 +187,19 @@ fn a_stop_supersedes_a_later_message_only_if_it_is_a_late_trip_of_the_same_sende
 }
 
 #[test]
+fn a_hold_supersedes_only_the_commands_of_its_own_machine_and_time() {
+    for (actor, hoist, ms, right) in [(A, 0, 100, true), (B, 1, 100, false), (A, 0, 2_500, false)] {
+        let found = broken(|s| {
+            s.superseded(10, Verb::Drive, |_| {});
+            s.deliver(ms, actor, Verb::Drive).sends.push((8, one(Hoist(hoist), Verb::Drive)));
+            let word = Word::Refused("Constraint".into());
+            s.turn(ms + 1, actor, Cause::Report { ticket: 8, to: Hoist(hoist), word, given_back: None });
+        });
+        assert_eq!(found.contains(&Check::FalseSupersession), !right, "{actor:?} {ms}");
+    }
+}
+
+#[test]
 fn a_replay_has_the_target_fields_and_sender_of_its_stop() {
     for (to, key, sender, right) in
         [(A, 0, None, true), (B, 0, None, false), (A, 1, None, false), (A, 0, Some(V), false)]
