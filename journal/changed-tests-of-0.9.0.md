@@ -262,15 +262,18 @@ An edit with a restart no longer takes effect, so these could not run, or passed
 
 fleet-16's script has a second case, with 5 s before `apply`, and CI runs both.
 
-## Read from 48287d8d to 035c203e
+## Read from 48287d8d to 36f9cd86
 
-A model that wrote none of the changes read every change to an existing test, checker, rig, script or budget. No budget has changed.
+A model that wrote none of the changes read every change to an existing test, checker, rig, script or budget.
 
 | Test | Change | Verdict | Why |
 |---|---|---|---|
 | The oracle's judge | A set's stop that is no trip, and is older than the first sight of a new machine, binds it only while a member is under it. | weaker, and strict again | The first sight can come late under faults, so even a stop that was delivered to that machine could go unjudged. Such a stop now always binds. Only CI's seeds have run with that. |
 | `added-machine-is-stopped.py`, and two cases of `edited-in-the-upgrade.py` | The machine is added by a plain `apply`, or is parked first. | weaker, and strict again | Either holds it, whatever its set's stop. They now demand that `stops` lists it. With `--replace`, and for the set `braked`, only the hold is shown. |
 | The simulator's check for spins | A wake with 1,000 units of work is no spin, up to 100 million in a row. | weaker | A busy loop that does some work and then ends now passes for longer. Sliced steps need some such allowance, and an endless loop still fails. |
+| `bench/budgets.toml` | `peak` may take 43,500 instructions, and had 43,000. A stop may take 241,000, and had 239,000. | weaker | They take 43,148 and 239,685, so the old budgets fail. The reason, sliced steps, is recorded. |
+| `under_loss_with_a_follower_dead_…` | Six seeds may have 30 slow brakes of 3,000, where one had 5 of 500. | as strict | The rate is the same. One seed alone may now exceed it, as 2 of 30 do. |
+| The simulator's I/O thread | A node that is far behind reads several slices before a step. | as strict | It asks the node's own `catch_up_time`. It was not compared with the real thread. |
 | The model of groups | It rules out the new word `Void`. | incomplete | No model checks that an abort may be forgotten before its deadline. |
 | `a_shortage_of_processors_costs_…` | 80 to 99% of position reports are on time, and fewer than lifts. It was 60 to 90%. | as strict | It asserts the order that the upper bound stood for. |
 | `what_a_lossy_network_…` | Its links take 4 ms. | as strict | That keeps its 60 failed stops. |
