@@ -284,3 +284,10 @@ A model that wrote none of the changes read every change to an existing test, ch
 | `.ci/terminal`, `a_node_that_has_lost_a_full_stops_version_…`, `a_client_that_runs_through_two_restores_…`, `no_step_takes_on_all_…`, `a_report_keeps_its_bound_after_a_loss_of_power`, the simulator's links | They judge failed stops, lose a retry, or gain cases. | stricter | |
 
 The five that were [made strict again](#read-after-the-fixes-of-layouts-late-stops-and-load) do what is said of them. The other changes move tests that used to be expected to fail, or follow the code in mutants.
+
+## Two races in tests of commands
+
+Only their author has read these changes.
+
+- `a_node_that_only_one_other_has_been_told_of_…` failed in one of three runs of its suite on a crowded host, since it gave its `move` before the fourth node was up. It now repeats the move until it gets the refusal that it demands. Every try must fail.
+- `a_file_that_cannot_be_applied_…` failed once in a run of CI on a crowded host, whose output was lost, and in none of 43 runs since. It began before the nodes had agreed on a layout, and now waits for that. That this was the cause is a guess.

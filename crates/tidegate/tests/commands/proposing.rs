@@ -395,7 +395,9 @@ pub(crate) fn a_node_that_only_one_other_has_been_told_of_gets_no_seat_and_reach
     let unagreed =
         site.spawn("node node-3 --log error -c own.toml --data unagreed --layouts unagreed-layouts");
     eventually(|| status(site).contains("only `apply` would add node node-3"));
-    site.fails("move crane/0 --to node-3 -c own.toml --timeout 2", "is still on node-0, node-1, node-2");
+    // Until that node is up, the move fails for its silence.
+    let refusal = || site.run("move crane/0 --to node-3 -c own.toml --timeout 2").unwrap_err();
+    eventually(|| refusal().contains("is still on node-0, node-1, node-2"));
     assert_eq!(note(&client, 1), [1]);
     assert_eq!(client.layout().addresses().len(), 3);
 
