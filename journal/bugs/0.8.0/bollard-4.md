@@ -11,3 +11,5 @@ An outside test (a model) found it on real processes. A shard had no quorum, and
 **Cost.** Beyond 64, such a stop fences off no earlier message of its own sender, unless that sender repeats it.
 
 **Test.** `carried_stops::one_stop_from_many_senders_pushes_no_other_out_of_a_witness`.
+
+The find's script and its control then passed once each on real processes.

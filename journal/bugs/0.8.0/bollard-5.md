@@ -11,3 +11,5 @@ An outside test (a model) found it on real processes, as a second case of [late-
 **Cost.** It does so even if a resume has come since.
 
 **Test.** `attaching::a_witnessed_stop_holds_its_machine_if_an_edit_has_removed_its_trip_and_its_gateway_is_new`.
+
+The find's script and its control then passed once each on real processes.

@@ -11,3 +11,5 @@ An outside test (a model) found it on real processes, in 0.8.0 too. It is a seco
 **Cost.** A safety message that the rules do not know as a stop is superseded by its sender's later late stop.
 
 **Test.** `carried_stops::a_late_stop_supersedes_its_senders_earlier_safety_message_and_no_later_one`.
+
+The find's script and its control then passed once each on real processes.
