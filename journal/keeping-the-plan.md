@@ -23,7 +23,7 @@ These are 24 seeds with one busy loop and 24 with two, of 479,000 messages, or h
 | and four stalls | 471,442 | 1 | 486,992 |
 | and five stalls | 469,968 | 0 | 547,706 |
 
-With five, 496 runs had no miss. That margin applies only while the node's wake-ups keep queueing for a core, so one stall on an idle host costs what it did.
+With five, 496 runs had no miss. That margin applies only while the node's wake-ups keep queueing on a full host, so stalls on an idle one cost what they did.
 
 ## Random workloads
 
