@@ -82,8 +82,13 @@ impl Shard {
             self.apply_soon(self.replica.committed());
         }
         if self.replay.wanted.is_none() && (self.replay.is_heavy || self.replay.exceeds(UNCOMMITTED_FACTOR)) {
-            self.apply_soon(self.replica.log().last().index);
+            self.apply_soon(self.newest());
         }
+    }
+
+    /// The last entry that it has, in the log or among those that wait.
+    fn newest(&self) -> u64 {
+        self.replica.log().last().index.max(self.replay.entries.back().map_or(0, |it| it.position.index))
     }
 
     /// One datagram can bring many entries, and each would be sure of a slice.
@@ -173,7 +178,7 @@ impl Shard {
                 self.commit_state();
             }
         } else if now - self.replay.since > WAIT_MAX {
-            self.apply_slice(self.replica.log().last().index);
+            self.apply_slice(self.newest());
         }
     }
 
