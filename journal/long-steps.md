@@ -33,7 +33,7 @@ It replaces the caps of alarms and deadlines, suspensions, retired actors' items
 | Case | Chosen | Weighed |
 |---|---|---|
 | [A large group](bugs/0.8.0/core-5.md) | A review looks at 128 members, and at those whose actors have other work. Bookings, words to go and verdicts reach members in slices. | A lower limit for ordered groups would have left atomic ones. Slicing the list of actions alone would let an undone member run again before its end was logged. |
-| [Many sends](bugs/backlogs-5.md) | The job packs them into a list, which the leader posts in slices. | Failing the turn passes the test too, and makes nothing cheap. The lists of 0.6.0 were undone for [three](bugs/ways-1.md) [worse](bugs/ways-2.md) [bugs](bugs/ways-3.md). These hold the actor's next ordinary turn and not its sends, keep a safety turn's targets apart, and take no large payload. |
+| [Many sends](bugs/backlogs-5.md) | Nothing, in the end. | Failing the turn passes the test, and makes nothing cheap. A list that the leader posts in slices was built, and [undone](bugs/0.8.0/fender-1.md), as that of 0.6.0 had been. |
 | [Many bytes](bugs/0.8.0/limits-9.md) | A limit for one turn. | Every replica copies a record into its ring, at about 2.5 ms a megabyte on this host. A list would log each twice. |
 | [Many sets](bugs/0.8.0/limits-3.md) | Work by stretches of like actors, an index of facts by set, and a sliced survey. | Stretches alone took a new leader's step from over 100 ms to about 25. Skipping sets that have not changed would not help `apply`, which changes all. |
 | [An edit of the rules](bugs/0.6.0/known-40.md) | Only the keys of rules that the edit changes are looked at. | Stops write cells too, and cannot wait for a sliced revision. Converting a cell at its first touch was judged likelier to give a wrong answer than worth the time. |
@@ -63,5 +63,5 @@ One run each, on three cores of a host at a load of 60 to 150.
 
 - A new leader takes on a group's provisional turns at once: 7 to 9 ms for 4,096.
 - A first start, a restore and an upgrade look at all sets at once.
-- A turn's commands, groups, spawns, safety messages and broadcasts to a dynamic set are applied at once, and so are up to 32 MiB of its bytes.
+- A turn is applied at once, with up to 32 MiB.
 - An edit that drops or converts a rule's keys does so at once.

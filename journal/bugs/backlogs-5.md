@@ -1,6 +1,6 @@
 # backlogs-5: five more walks depose live leaders
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent test of backlogs (a model). Lines of code below are those of 27bd9fb.
 
@@ -24,6 +24,10 @@ Since [ways-1](ways-1.md), a broadcast's message is logged once. In one run each
 
 It is closed by a limit, and not by a faster step. A turn that broadcasts to a fixed set of over 10,000 now fails at once, with the reason. A refusal for each recipient would cost as much as the broadcast. In one run each on seven idle cores, 9,999 recipients and the refused 60,000 gave no takeover and no failed stop. Stops, changing sets and a handler's own loop of sends are not limited, and were not measured at that width. Test: `large::a_broadcast_to_ten_thousand_is_delivered_and_a_wider_one_fails_its_turn`.
 
-A loop of 60,000 sends, which had no limit, took two million units of work in one step. Now a job packs over 1,024 sends to actors, or small records, into [a list](../long-steps.md). The turn counts with that, and the leader posts it in slices, while the actor has no ordinary turn. Followers apply entries in slices too. It costs such a turn's payloads a second place in the log. Commands are not listed. Nor are stops, resumes, groups and payloads over 8 KiB, or what was sent before one of those.
+## What is left
 
-Tests, in `largest` in `crates/sim/tests/contract`: `a_turn_s_loop_of_sends_is_applied_in_slices`, `each_listed_send_leaves_once_and_in_order_whenever_its_leader_dies` and `a_stop_to_hundreds_passes_a_list_and_ends_none_of_its_sends_to_others`.
+A loop of 60,000 sends has no limit, and takes two million units of work in one step. So do many small records.
+
+[A second design](../send-lists.patch) had a job pack over 1,024 sends or records into a list, which the leader posted in slices while the actor had no ordinary turn. It passed these tests, and was undone, since an outside test soon found [four worse bugs](0.8.0/fender-1.md) in it. Both designs broke where a safety turn meets a turn that has counted and is not yet applied.
+
+Tests, expected to fail: `a_turn_s_loop_of_sends_is_applied_in_slices` and `a_turn_s_many_records_are_published_in_short_steps`, in `largest` in `crates/sim/tests/contract`.

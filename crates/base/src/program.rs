@@ -190,8 +190,6 @@ pub enum Effect {
     CancelTimer { key: u64 },
     // Stands for very many that set a timer.
     TimerList(Blob),
-    // Stands for very many that send or publish.
-    SendList(Blob),
     Spawn { slot: u32, actor_type: ActorType, saved: Blob },
     Retire,
     // An encoded record.

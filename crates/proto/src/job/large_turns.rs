@@ -3,14 +3,8 @@
 //! A turn of megabytes is logged in pieces, and until the last of them none of its sends can leave and its actor
 //! can hear no report. A send that cannot outlast that is refused straight after the turn, and never logged.
 
-use super::{Batch, Cause, PlannedTurn, TurnEnd};
-use crate::{
-    Clock, Instant, Letter, Part, Priority, Reason, Span,
-    program::Effect,
-    send_lists::{LISTED_FROM, list_sends},
-    sets,
-    state::ALIKE_FROM,
-};
+use super::{Batch, Cause, PlannedTurn};
+use crate::{Clock, Instant, Letter, Part, Priority, Reason, Span, program::Effect, state::ALIKE_FROM};
 
 /// A turn that takes longer than this to log shares no job with its actor's messages that have less than that left.
 const LOGGED_IN_COMPANY: Span = Span::millis(2);
@@ -84,36 +78,6 @@ impl PiecePace {
 }
 
 impl Batch {
-    /// [Lists](crate::send_lists) the sends of the turn whose effects are the last, if they are very many.
-    #[inline]
-    pub(super) fn list_many_sends(&mut self, at: usize) {
-        if self.turns[at].end.effects_mut().is_some_and(|own| own.len() > LISTED_FROM) {
-            self.try_to_list(at);
-        }
-    }
-
-    #[cold]
-    fn try_to_list(&mut self, at: usize) {
-        let Self { turns, actors, effects, rules, program, timeline, .. } = self;
-        let (cause, actor) = (&turns[at].cause, &mut actors[turns[at].batch_actor]);
-        // A stop's sends must pass later stops, and a turn that is run again after others could not wait for their list.
-        let brakes = cause.kind().is_some_and(|kind| rules.stops(actor.actor, kind));
-        if self.part != Part::Body || brakes || actor.retires || !self.redone.is_empty() {
-            return;
-        }
-        let asker = cause.asker(actor.actor);
-        let TurnEnd::Ran { started, effects: own, .. } = &mut turns[at].end else { return };
-        let is_plain = |Letter { kind, payload, .. }: &Letter| {
-            let (kind, payload) =
-                sets::unwrap(*kind, payload).map_or((*kind, &payload[..]), |it| (it.1, it.2));
-            let kind = program.true_kind(kind, payload);
-            !rules.is_stop(kind) && !rules.may_resume(kind)
-        };
-        let began = (timeline.at(*started), asker);
-        actor.closed |= list_sends((effects, own.start), began, |it| timeline.at(it), is_plain);
-        own.end = effects.len();
-    }
-
     /// A turn that is long in the logging may have to give way, which it could not if that undid urgent
     /// messages too.
     /// True if this one has sent so much since its actor had sent `before`.

@@ -218,9 +218,6 @@ impl Batch {
             note(NO_TURN);
             self.shed_sends(self.turns.len() - 1, clock, now, started + Status::SHARED_WITHIN);
         }
-        let bytes =
-            self.effects[first_effect..].iter().map(|it| it.bytes() + MESSAGE_OVERHEAD + Op::OVERHEAD).sum();
-        self.list_many_sends(self.turns.len() - 1);
-        bytes
+        self.effects[first_effect..].iter().map(|it| it.bytes() + MESSAGE_OVERHEAD + Op::OVERHEAD).sum()
     }
 }

@@ -77,12 +77,7 @@ impl Router {
             self.outbound.forget(stream);
             ops.push(Op::ForgetOutbox { stream });
         }
-        let wide = cx
-            .state()
-            .added
-            .wide_latches
-            .keys()
-            .filter(|&&slot| !self.executor.has_open_turn(slot) && !cx.state().has_send_list(slot));
+        let wide = cx.state().added.wide_latches.keys().filter(|&&slot| !self.executor.has_open_turn(slot));
         ops.extend(wide.map(|&slot| Op::WideLatch { slot, is_wide: false }));
         ops.into_iter().for_each(|op| self.record(cx, op));
         rules::sweep_guards(cx);
