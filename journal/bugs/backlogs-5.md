@@ -28,6 +28,6 @@ It is closed by a limit, and not by a faster step. A turn that broadcasts to a f
 
 A loop of 60,000 sends has no limit, and takes two million units of work in one step. So do many small records.
 
-[A second design](../send-lists.patch) had a job pack over 1,024 sends or records into a list, which the leader posted in slices while the actor had no ordinary turn. It passed these tests, and was undone, since an outside test soon found [four worse bugs](0.8.0/fender-1.md) in it. Both designs broke where a safety turn meets a turn that has counted and is not yet applied.
+[A second design](../send-lists.patch) had a job pack over 1,024 sends or records into a list, which the leader posted in slices while the actor had no ordinary turn. It passed these tests, and was undone, since an outside test soon found [five worse bugs](0.8.0/fender-1.md) in it. Both designs broke where a safety turn meets a turn that has counted and is not yet applied.
 
 Tests, expected to fail: `a_turn_s_loop_of_sends_is_applied_in_slices` and `a_turn_s_many_records_are_published_in_short_steps`, in `largest` in `crates/sim/tests/contract`.

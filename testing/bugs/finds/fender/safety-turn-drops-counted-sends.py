@@ -40,7 +40,7 @@ def test():
         c.start(n, env=os.environ | dict(WITNESS_PROCESS=str(n + 1)))
     c.healthy()
     b, count = Button(c), 1000 if CONTROL else option("--fans", 6000)
-    for n in range(4):
+    for _ in range(4):
         first = b.send("crane/0", "op", {"kind": "op", "then": [order()] * count}, "control", 9000)
         second = b.send("crane/0", "ping", {"kind": "ping", "then": [order()]}, "safety", 2000)
         say(first, second)
