@@ -291,3 +291,9 @@ Only their author has read these changes.
 
 - `a_node_that_only_one_other_has_been_told_of_…` failed in one of three runs of its suite on a crowded host, since it gave its `move` before the fourth node was up. It now repeats the move until it gets the refusal that it demands. Every try must fail.
 - `a_file_that_cannot_be_applied_…` failed once in a run of CI on a crowded host, whose output was lost, and in none of 43 runs since. It began before the nodes had agreed on a layout, and now waits for that. That this was the cause is a guess.
+
+## After the lists of sends were undone
+
+Two tests of those lists went with them, and the two of [backlogs-5](bugs/backlogs-5.md) are expected to fail.
+
+`records/machines/pins.py` failed `stuck` in 3 of 3 rounds, since it resumed an overdue stop as a default stop. Such a stop now keeps its fields. An outside test had it send that holder's resume, and judge moves until then, and 3 of 3 held.

@@ -51,7 +51,7 @@ One run each, on three cores of a host at a load of 60 to 150.
 | limits-9 | 39 to 91 takeovers, as it was found | none, since the turn fails |
 | known-38 | not run again | none |
 
-`peak` takes 43,148 instructions a message, and took 42,786 just before. `stop` takes 239,685. Each step asks whether there is a list, a survey or a large group to go on with, and no function gained over 150. Other fixes of the same hour are in those counts. Their budgets rose from 43,000 to 43,500, and from 239,000 to 241,000.
+`peak` takes 43,148 instructions a message, and took 42,786 just before. `stop` takes 239,685. Each step asks whether there is a list, a survey or a large group to go on with, and no function gained over 150. Other fixes of the same hour are in those counts. Their budgets rose from 43,000 to 43,500, and from 239,000 to 241,000. Without the lists they take 43,063 and 237,720.
 
 ## Wrong guesses
 

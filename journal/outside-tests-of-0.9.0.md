@@ -40,10 +40,13 @@ The berth's record check of 3bb0684c had three runs on 264 nodes, with 209 fault
 | cleat | its clients and connectors | 9 | 4 | 3 |
 | winch | its operator's tools | 8 | 4 | 1 or more |
 | bollard | the fixes of those, at 6099ad2e | 9 | 6 | 2 |
+| fender | sliced steps and scheduling, and the record, at 035c203e | 6 | none, but one loses committed sends | 5 |
 
-So the number has not fallen. Nearly all are second cases of late stops, or of layouts that go back.
+So the number has not fallen. Most are second cases of late stops or of layouts that go back, and five were in [one fix that was undone](bugs/0.8.0/fender-1.md).
 
 The tally's record check had 239 rounds on 3 to 264 nodes, with 44.8 million sends, 1,921 faults and 189,000 groups, and noticed 38 of 38 planted faults. Seven rounds failed for [tally-1](bugs/0.8.0/tally-1.md), and others for four of its own checks, which it narrowed. It did not judge timing, and 2% of actors' reports were late under faults.
+
+The fender ran that check again on 035c203e: 41 rounds, 8.6 million sends, 295 faults, and 38 of 38 planted faults noticed. **Two rounds failed,** for [fender-2](bugs/0.8.0/fender-2.md). The lists of sends were taken out, and nodes learned to catch up, only afterwards.
 
 The winch backed up 1 GB from 100 nodes on one host, while one node a second was killed or paused. Each of three backups ended at its first try, and all 4,000 states came back right.
 

@@ -8,6 +8,6 @@ A client's link is down for 1 to 2 s. It sends a job with 8 s to go, and then a 
 
 **Cause.** The fence exists only once the leader has the stop. The sender repeats the job and the late stop on timers of their own.
 
-**No fix has been tried.** A sender could repeat a message that its later safety message has overtaken only as withdrawn. Repeating late stops as soon as the shard is heard would shorten the gap, and not close it.
+**No fix has been tried.** A sender could repeat a message that its later safety message has overtaken only as withdrawn. `Flight::withdrawn` already makes further copies tombstones, but then the outcome must still be `Superseded`, and a group must be withdrawn whole. Repeating late stops as soon as the shard is heard would shorten the gap, and not close it.
 
 **Test.** `carried_stops::a_job_does_not_outrun_its_senders_late_stop_when_a_link_returns` is expected to fail.

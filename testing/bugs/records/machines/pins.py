@@ -193,6 +193,8 @@ class Port(moves.Port):
         said = self.presser.send(to, "stop", message, "safety", 20, how, backdate_ms=late_ms)
         sleep(1)
         self.record["overdue"].append(stop | dict(done=now(), said=said))
+        for target in [to, *stop["machines"]]:
+            self.insist("overdue", target)
 
     def change(self) -> None:
         for step in self.race, self.press_late:
@@ -215,7 +217,7 @@ def check_overdue(record: Fields, stop: Fields, machine: str) -> Iterator[tuple[
     if is_owed or not any(machine in it.get("not_braked", []) for it in stop["said"]):
         yield "overdue_stop_never_brakes", own and own[0] < stop["done"], machine, stop
     if own:
-        resumed = first_resume(record, "default", [machine, *SETS], stop["sent"])
+        resumed = first_resume(record, "overdue", [machine, *SETS], stop["sent"])
         wrong = [it for it in moves.moves(record, machine) if own[0] < it < resumed]
         yield "moves_after_overdue_stop", not wrong, machine, stop, wrong[:1]
 
