@@ -1,6 +1,12 @@
 //! Makes old and damaged directories for drills.
 
-use std::{fs, io, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{
+    fs, io,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use crate::{
     DiskError,
@@ -16,8 +22,9 @@ use crate::{
     store::{POOLS, create_directory, name_of},
 };
 
-/// A read that races with the node's writes can look damaged, and is repeated this often at most.
-const COPY_ATTEMPTS: usize = 20;
+/// A read that races with the node's writes can look damaged, and is repeated for this long. A count of tries can be used
+/// up within one burst of writes.
+const COPY_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Copies a node's directory, which may be in use, to a new directory `to`. Each shard in the copy
 /// is in a state that it had during the call.
@@ -39,7 +46,9 @@ fn copy_pools(from: &Path, to: &Path) -> Result<(), DiskError> {
         let bytes = fs::read(from.join(&name)).cannot("read", &from.join(&name))?;
         Directory::new(Arc::new(RealDisk), to.into()).replace(&name, &bytes, &[])?;
     }
-    let mut reads = (0..COPY_ATTEMPTS).map(|_| recovery::read(&directories(from)));
+    let began = Instant::now();
+    let attempts = (0..).take_while(|_| began.elapsed() < COPY_PATIENCE);
+    let mut reads = attempts.map(|_: u64| recovery::read(&directories(from)));
     let clean = reads.find(|read| !read.as_ref().is_ok_and(|found| !found.damage.is_empty()));
     let unsteady = io::Error::other("it is damaged, or changes faster than it can be read");
     let found = clean.ok_or(unsteady).cannot("copy", from)??;
